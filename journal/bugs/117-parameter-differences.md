@@ -12,10 +12,10 @@
 **Cause:** Each is a rule of OpenSearch's parsers that the generated requests never used.
 
 **Fix:** Each now follows OpenSearch, except that trailing blank lines are ignored, where OpenSearch gives 400. Clearing the
-scroll `_all` stays unsupported, and now says so. A mapping still takes the prefix 8 of a format literally, so it rejects the
-values: stripping it would change what existing indexes accept.
+scroll `_all` stays unsupported, and now says so. A mapping strips the prefix 8 of a format from indexing version 3 on
+([162](162-synonym-rules-differ.md)); an earlier generation keeps its values until it is rebuilt.
 
-**Tests:** `SearchParametersTest`, `AggregationParametersTest`, and fixed requests of the differential test; the script
-`search_parameter_differences`.
+**Tests:** `SearchParametersTest`, `AggregationParametersTest`, `IndexingVersionTest`, and fixed requests of the differential test; the scripts
+`search_parameter_differences` and `search_mapping_format_prefix`.
 
 **Cost:** A blank line in place of a search of an `_msearch` now gets 400.

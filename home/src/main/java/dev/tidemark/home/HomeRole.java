@@ -76,8 +76,8 @@ public final class HomeRole implements AutoCloseable {
                 timeline,
                 () -> findLog().flatMap(ReplicatedLog::findLeader));
         backfillService = new BackfillService(context, store);
-        verifyService =
-                new HomeVerifyService(context.endpoint(), store, context.settings(), leaderService::awaitCurrentStore);
+        verifyService = new HomeVerifyService(
+                context.endpoint(), store, context.settings(), context.membership(), leaderService::awaitCurrentStore);
         stateMachine = new HomeStateMachine(context, store, channel, timeline, new TermForwarder());
         context.endpoint().onRequest(ReadinessProbe.class, context.loop(), (_, _) -> {
             boolean recovered = store.isUsable()

@@ -15,8 +15,8 @@ public record Layout(
         String settingsJson,
         String mappingsJson,
         int indexingVersion) {
-    /** The {@code indexingVersion} of new generations. docs/formats.md lists the differences between versions. */
-    public static final int CURRENT_INDEXING_VERSION = 2;
+    /** The {@code indexingVersion} of new generations, once every node supports it. docs/formats.md lists the differences between versions. */
+    public static final int CURRENT_INDEXING_VERSION = 3;
 
     public Layout {
         // A catalog of format version 2 lacks the component.

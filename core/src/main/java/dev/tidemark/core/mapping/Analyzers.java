@@ -46,6 +46,8 @@ public final class Analyzers {
     /** The parameters whose list may be given as one string with commas. */
     private static final List<String> LIST_PARAMETERS = List.of("stopwords", "keywords", "filter", "char_filter");
 
+    private static final List<String> VERSION_3_LIST_PARAMETERS = List.of("articles", "protected_words");
+
     private final JsonNode analysis;
     private final int indexingVersion;
     private final SynonymCompiler synonyms;
@@ -57,6 +59,9 @@ public final class Analyzers {
     private final Map<String, Filter<Reader>> characterFiltersByName = new ConcurrentHashMap<>();
 
     private final Map<String, Filter<TokenStream>> tokenFiltersByName = new ConcurrentHashMap<>();
+
+    /** Final once the constructor has compiled every definition. */
+    private volatile boolean differsInVersion3;
 
     /** Validates every definition in {@code analysis}, whether or not a field uses it. */
     Analyzers(JsonNode analysis, int indexingVersion) {
@@ -159,8 +164,10 @@ public final class Analyzers {
             return definition;
         }
         ObjectNode expanded = Json.MAPPER.createObjectNode().setAll(parameters);
-        for (String key : LIST_PARAMETERS) {
-            if (parameters.path(key).isString()) {
+        for (String key : parameters.propertyNames()) {
+            if (parameters.path(key).isString()
+                    && (LIST_PARAMETERS.contains(key)
+                            || (VERSION_3_LIST_PARAMETERS.contains(key) && selectVersion3Rule()))) {
                 Stream.of(parameters.get(key).asString().split(",", -1))
                         .map(String::trim)
                         .filter(element -> !element.isEmpty())
@@ -168,6 +175,16 @@ public final class Analyzers {
             }
         }
         return expanded;
+    }
+
+    /** Returns whether a rule of version 3 applies, and records that the definitions depend on it. */
+    private boolean selectVersion3Rule() {
+        differsInVersion3 = true;
+        return indexingVersion >= 3;
+    }
+
+    boolean differsInVersion3() {
+        return differsInVersion3;
     }
 
     private <T> T createComponent(String kind, String name, Function<JsonObjectReader, T> factory) {
@@ -255,19 +272,27 @@ public final class Analyzers {
         List<Filter<TokenStream>> filters = new ArrayList<>();
         List<Filter<TokenStream>> normalizingFilters = new ArrayList<>();
         filters.add(new Filter<>(UnaryOperator.identity(), tokenizer.maxExpansion()));
+        // As in OpenSearch, synonym rules pass neither earlier synonym filters nor preserve_original.
+        List<Filter<TokenStream>> ruleFilters = new ArrayList<>(filters);
         for (String name : filterNames) {
-            try (Analyzer precedingChain =
-                    new AnalysisChain(characterFilters, tokenizer.factory(), filters, List.of())) {
+            JsonNode parameters = analysis.path("filter").path(name);
+            boolean hasSynonyms = parameters.has("synonyms");
+            boolean omitsFilters = hasSynonyms && !ruleFilters.equals(filters) && selectVersion3Rule();
+            try (Analyzer precedingChain = new AnalysisChain(
+                    characterFilters, tokenizer.factory(), omitsFilters ? ruleFilters : filters, List.of())) {
                 Function<String, Filter<TokenStream>> factory = _ -> createComponent(
                         "filter",
                         name,
                         definition -> AnalysisComponents.createTokenFilter(definition, precedingChain, synonyms));
                 // The rules of a synonym filter depend on the filters before it.
-                filters.add(
-                        analysis.path("filter").path(name).has("synonyms")
-                                ? factory.apply(name)
-                                : tokenFiltersByName.computeIfAbsent(name, factory));
-                String type = analysis.path("filter").path(name).path("type").asString(name);
+                filters.add(hasSynonyms ? factory.apply(name) : tokenFiltersByName.computeIfAbsent(name, factory));
+                String type = parameters.path("type").asString(name);
+                if (!hasSynonyms) {
+                    ruleFilters.add(
+                            type.equals("asciifolding") && parameters.has("preserve_original")
+                                    ? new Filter<>(ASCIIFoldingFilter::new)
+                                    : filters.getLast());
+                }
                 // As in OpenSearch, an analyzer does not apply pattern_replace to a prefix or a fuzzy term.
                 if (isNormalizingFilter(type) && (isNormalizer || !type.equals("pattern_replace"))) {
                     // With preserve_original, folding would yield two tokens.

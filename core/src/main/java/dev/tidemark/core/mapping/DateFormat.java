@@ -18,6 +18,9 @@ public final class DateFormat {
     private static final int MAX_LENGTH = 1024;
     public static final DateFormat DEFAULT = parseFormat(DEFAULT_NAME);
 
+    /** It selected java.time patterns in Elasticsearch 6. */
+    private static final String LEGACY_PREFIX = "8";
+
     private final String format;
     private final List<Alternative> alternatives;
 
@@ -48,13 +51,13 @@ public final class DateFormat {
         if (format.length() > MAX_LENGTH) {
             throw new IllegalArgumentException("a date [format] has more than " + MAX_LENGTH + " characters");
         }
-        // The prefix 8 selected java.time patterns in Elasticsearch 6.
-        return parseFormat(format.startsWith("8") ? format.substring(1) : format, Layout.CURRENT_INDEXING_VERSION);
+        return parseFormat(format, Layout.CURRENT_INDEXING_VERSION);
     }
 
     static DateFormat parseFormat(String format, int indexingVersion) {
         List<Alternative> alternatives = new ArrayList<>();
-        for (String name : format.split("\\|\\|", -1)) {
+        String names = indexingVersion >= 3 && format.startsWith(LEGACY_PREFIX) ? format.substring(1) : format;
+        for (String name : names.split("\\|\\|", -1)) {
             alternatives.add(
                     switch (name) {
                         case "epoch_millis" -> new Epoch(0);
@@ -63,6 +66,10 @@ public final class DateFormat {
                     });
         }
         return new DateFormat(format, alternatives);
+    }
+
+    boolean hasLegacyPrefix() {
+        return format.startsWith(LEGACY_PREFIX);
     }
 
     /** Throws {@link IllegalArgumentException} for a pattern that can print but not parse, such as {@code hh:mm}. */

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** A leaf field: how its values are validated and indexed. */
 public abstract sealed class FieldMapping implements Mapping
         permits TextMapping, KeywordMapping, NumericMapping, GeoPointMapping {
-    /** Holds the names of a document's fields that have neither norms nor doc values, for {@code exists}. */
-    private static final String FIELD_NAMES_FIELD = "_field_names";
+    /** Holds the names of a document's fields that have neither norms nor doc values, for {@code exists}, and its {@link UnmappedPaths}. */
+    static final String FIELD_NAMES_FIELD = "_field_names";
 
     private final String name;
     private final String typeName;

@@ -36,6 +36,11 @@ public final class Layouts {
      * setting. A null setting returns to its default.
      */
     public static Layout parseLayout(JsonNode body, @Nullable Layout previous, Settings clusterSettings) {
+        return parseLayout(body, previous, clusterSettings, Layout.CURRENT_INDEXING_VERSION);
+    }
+
+    public static Layout parseLayout(
+            JsonNode body, @Nullable Layout previous, Settings clusterSettings, int indexingVersion) {
         JsonObjectReader request = new JsonObjectReader(
                 body.isMissingNode() ? Json.MAPPER.createObjectNode() : body, "index definition", "parse_exception");
         ObjectNode changes = Json.MAPPER.createObjectNode();
@@ -64,7 +69,8 @@ public final class Layouts {
             int maxDepth = clusterSettings.get(CoreSettings.MAX_NESTING_DEPTH);
             mappingsJson = MappingParser.normalizeMappings(mappings, maxDepth).toString();
         }
-        Layout layout = new Layout(shardCount, replicaCount, allowRecreate, settings.toString(), mappingsJson);
+        Layout layout =
+                new Layout(shardCount, replicaCount, allowRecreate, settings.toString(), mappingsJson, indexingVersion);
         // UTF-8 cannot represent one, so the other nodes would receive a different layout.
         if (!UnicodeUtil.validUTF16String(layout.settingsJson() + mappingsJson)) {
             throw ApiException.illegalArgument("the index definition contains an unpaired surrogate");

@@ -94,6 +94,7 @@ final class MappingParser {
         RootMapping result = new RootMapping(
                 root,
                 templates.listTargetGroups().isEmpty() ? null : templates,
+                indexingVersion >= UnmappedPaths.MIN_INDEXING_VERSION,
                 source.listStrings("includes"),
                 source.listStrings("excludes"));
         List.of(routing, source, reader).forEach(JsonObjectReader::rejectUnreadKeys);

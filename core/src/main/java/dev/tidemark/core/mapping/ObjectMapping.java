@@ -11,9 +11,9 @@ public record ObjectMapping(String name, Dynamic dynamic, boolean enabled, Map<S
         implements Mapping {
     /** The treatment of a field that the mapping lacks. It is never indexed. */
     public enum Dynamic {
-        /** A document may contain it; a search that names it is rejected. */
+        /** A document may contain it; a search that names it is rejected, and so is a pattern that could select it in a live document. */
         UNSPECIFIED,
-        /** The mapping asks to add it. As {@link #UNSPECIFIED}, but a field pattern that could select it is rejected too. */
+        /** The mapping asks to add it. As {@link #UNSPECIFIED}, but such a pattern is rejected whatever the documents contain. */
         TRUE,
         /** The field is part of a {@code nested} object, which is not indexed. A search that names it is rejected. */
         NESTED,

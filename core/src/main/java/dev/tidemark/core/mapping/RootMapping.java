@@ -11,5 +11,6 @@ import org.jspecify.annotations.Nullable;
 record RootMapping(
         ObjectMapping object,
         @Nullable DynamicTemplates copyingTemplates,
+        boolean indexesUnmappedPaths,
         List<String> sourceIncludes,
         List<String> sourceExcludes) {}

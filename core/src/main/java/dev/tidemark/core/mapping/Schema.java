@@ -24,6 +24,7 @@ import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -52,9 +53,7 @@ public final class Schema {
     private final Analyzers analyzers;
     private final RootMapping root;
 
-    /** The paths of the objects with {@code dynamic: true}, each followed by a dot. */
-    private final List<String> dynamicPrefixes = new ArrayList<>();
-
+    private final List<ObjectMapping> objects = new ArrayList<>();
     private final Map<String, Mapping> mappingsByPath;
     private final List<FieldMapping> fields = new ArrayList<>();
     private final List<SortKey> sortKeys;
@@ -80,8 +79,8 @@ public final class Schema {
         for (Mapping mapping : parser.getMappingsByPath().values()) {
             if (mapping instanceof FieldMapping field) {
                 fields.add(field);
-            } else if (isDynamic(mapping)) {
-                dynamicPrefixes.add(mapping.getName() + ".");
+            } else if (mapping instanceof ObjectMapping object) {
+                objects.add(object);
             }
         }
         maxTokensPerByte = computeMaxCost(FieldMapping::getMaxTokensPerByte);
@@ -365,7 +364,7 @@ public final class Schema {
                     "field [" + path + "] is in the [nested] object [" + parent.name() + "], which is not indexed");
         }
         if (parent.dynamic() == Dynamic.UNSPECIFIED
-                || isDynamic(parent)
+                || hasDynamic(parent, Dynamic.TRUE)
                 || MappingParser.METADATA_FIELDS.contains(path)) {
             throw createQueryError("field [" + path
                     + "] is not in the mapping, so it is not indexed; add it with PUT /{index}/_mapping or a rebuild");
@@ -375,20 +374,40 @@ public final class Schema {
 
     /** Throws if {@code pattern}, which has a {@code *}, could select an unmapped field that the mapping asks to add. */
     public void checkPattern(String pattern) {
-        String prefix = pattern.substring(0, pattern.indexOf('*'));
-        boolean belowField =
-                mappingsByPath.get(prefix.substring(0, Math.max(0, prefix.lastIndexOf('.')))) instanceof FieldMapping;
-        if (!belowField
-                && (isDynamic(findEnclosingObject(prefix + "*"))
-                        || dynamicPrefixes.stream().anyMatch(path -> path.startsWith(prefix)))) {
+        if (maySelectUnmappedField(pattern, Dynamic.TRUE)) {
             throw createQueryError("pattern [" + pattern
                     + "] could select fields that [dynamic_templates] or [dynamic: true] would add, but only "
                     + "mapped fields are indexed; list the fields, or set [dynamic] to strict or false");
         }
     }
 
-    private static boolean isDynamic(Mapping mapping) {
-        return mapping instanceof ObjectMapping object && object.enabled() && object.dynamic() == Dynamic.TRUE;
+    /** Returns whether {@code pattern}, which has a {@code *}, could select an unmapped field of an object with {@code dynamic}. */
+    public boolean maySelectUnmappedField(String pattern, Dynamic dynamic) {
+        String prefix = pattern.substring(0, pattern.indexOf('*'));
+        boolean belowField =
+                mappingsByPath.get(prefix.substring(0, Math.max(0, prefix.lastIndexOf('.')))) instanceof FieldMapping;
+        return !belowField
+                && (hasDynamic(findEnclosingObject(prefix + "*"), dynamic)
+                        || objects.stream()
+                                .anyMatch(object -> hasDynamic(object, dynamic)
+                                        && object.name().startsWith(prefix)));
+    }
+
+    /** Returns the {@link UnmappedPaths} of a stored source. */
+    public Set<String> listUnmappedPaths(BytesRef source) {
+        return UnmappedPaths.listPaths(root.object(), source);
+    }
+
+    /** Returns whether indexing versions 2 and 3 may give a mapped field different values. */
+    public boolean differsInVersion3() {
+        return analyzers.differsInVersion3()
+                || fields.stream()
+                        .anyMatch(field -> field instanceof NumericMapping numeric
+                                && numeric.getDateFormat().hasLegacyPrefix());
+    }
+
+    private static boolean hasDynamic(ObjectMapping object, Dynamic dynamic) {
+        return object.enabled() && object.dynamic() == dynamic;
     }
 
     private ObjectMapping findEnclosingObject(String path) {

@@ -7,6 +7,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -24,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class SourceParser {
     private static final JsonMapper VALIDATING_MAPPER = createMapper(true);
-    private static final JsonMapper INDEXING_MAPPER = createMapper(false);
+    static final JsonMapper INDEXING_MAPPER = createMapper(false);
 
     static final Consumer<ApiException> IGNORE_STRICT = _ -> {};
 
@@ -43,6 +44,7 @@ final class SourceParser {
     private final int sourceLength;
     private final int maxDepth;
     private final @Nullable Consumer<IndexableField> document;
+    private boolean hasUnmappedName;
 
     private SourceParser(
             @Nullable DynamicTemplates templates,
@@ -93,10 +95,19 @@ final class SourceParser {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw createError(id, "the source is not a JSON object");
             }
-            new SourceParser(root.copyingTemplates(), id, parser, source.length, maxDepth, document, onStrictViolation)
-                    .parseValue(root.object());
+            SourceParser pass = new SourceParser(
+                    root.copyingTemplates(), id, parser, source.length, maxDepth, document, onStrictViolation);
+            pass.parseValue(root.object());
             if (parser.nextToken() != null) {
                 throw createError(id, "the source has content after its JSON object");
+            }
+            if (pass.hasUnmappedName
+                    && root.indexesUnmappedPaths()
+                    && document != null
+                    && !(document instanceof FieldCounter)) {
+                UnmappedPaths.listPaths(root.object(), new BytesRef(source)).stream()
+                        .map(UnmappedPaths::createField)
+                        .forEach(document);
             }
         } catch (JacksonException e) {
             throw createError(id, e.getOriginalMessage());
@@ -182,6 +193,7 @@ final class SourceParser {
                     "mapping set to strict, dynamic introduction of [" + path[0] + "] within ["
                             + (object.name().isEmpty() ? "_doc" : object.name()) + "] is not allowed"));
         }
+        hasUnmappedName |= object.dynamic() == Dynamic.UNSPECIFIED;
         return object.dynamic() == Dynamic.TRUE ? findUnmappedField(object, name) : null;
     }
 

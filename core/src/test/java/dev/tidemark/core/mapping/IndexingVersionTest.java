@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each case has the values of version 1, which are those of release 0.1.0, and those of version 2. */
+/** Each case has the values of version 1, which are those of release 0.1.0, and those of version 2; or those of versions 2 and 3. */
 class IndexingVersionTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
@@ -102,6 +102,42 @@ class IndexingVersionTest {
                 .isEqualTo(expectedInVersion1);
         assertThat(describeValues(createSchema(analysis, properties, 2), source))
                 .isEqualTo(expectedInVersion2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'type': 'synonym', 'synonyms': ['trainers, boots => shoes']}; trainers => sneakers; boots; f=sneakers; f=shoes
+            {'type': 'synonym', 'synonyms': ['sofa, couch']}; couch => settee; table; invalid; f=table
+            {'type': 'asciifolding', 'preserve_original': true}; sofa => canapé; sofa; invalid; f=canape
+            {'type': 'elision', 'articles': 'l, d'}; a => b; d’or; f=d’or; f=or
+            {'type': 'word_delimiter', 'protected_words': 'x-y, wi-fi'}; a => b; wi-fi; f=wi f=fi; f=wi-fi
+            """)
+    void analyzesTextInVersion3(
+            String filter, String rule, String text, String expectedInVersion2, String expectedInVersion3)
+            throws IOException {
+        String analysis =
+                "{'analyzer': {'default': {'tokenizer': 'whitespace', 'filter': ['first', 'second']}}, 'filter': {'first': "
+                        + filter + ", 'second': {'type': 'synonym', 'synonyms': ['" + rule + "']}}}";
+        String properties = "{'f': {'type': 'text'}}";
+        String source = "{'f': '" + text + "'}";
+
+        if (expectedInVersion2.equals("invalid")) {
+            assertThatThrownBy(() -> createSchema(analysis, properties, 2)).hasMessageContaining("invalid [synonyms]");
+        } else {
+            assertThat(describeValues(createSchema(analysis, properties, 2), source))
+                    .isEqualTo(expectedInVersion2);
+        }
+        assertThat(describeValues(createSchema(analysis, properties, 3), source))
+                .isEqualTo(expectedInVersion3);
+        assertThat(createSchema(analysis, properties, 3).differsInVersion3()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 2024, rejected", "2, 82024, 2024-01-01T00:00:00Z", "3, 2024, 2024-01-01T00:00:00Z"})
+    void stripsThePrefixOfADateFormatInVersion3(int indexingVersion, String value, String expected) throws IOException {
+        Schema schema = createSchema("{}", "{'f': {'type': 'date', 'format': '8yyyy'}}", indexingVersion);
+
+        assertThat(describeValues(schema, "{'f': '" + value + "'}")).isEqualTo("f=" + expected);
     }
 
     @Test

@@ -6,7 +6,6 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.home.api.BeginRebuildRequest;
 import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.CreateIndexRequest;
@@ -44,6 +43,7 @@ final class CatalogService {
     private final Predicate<String> regionReachable;
     private final Map<String, Integer> replicaCountsByRegion;
     private int pendingChangeCount;
+    private boolean clusterUpgraded;
 
     CatalogService(LeaderTerm term, Proposer proposer, Predicate<String> regionReachable) {
         this.term = term;
@@ -52,14 +52,26 @@ final class CatalogService {
         replicaCountsByRegion = term.settings().get(HomeSettings.REPLICAS_BY_REGION);
     }
 
+    void setClusterUpgraded(boolean clusterUpgraded) {
+        this.clusterUpgraded = clusterUpgraded;
+    }
+
+    /** Returns a parser that any thread may call. */
+    private Function<ObjectNode, Layout> createLayoutParser(@Nullable Layout previous) {
+        Catalog catalog = proposer.getCatalog();
+        boolean upgraded = clusterUpgraded;
+        return body -> IndexDefinitions.parseLayout(body, previous, term.settings(), catalog, upgraded);
+    }
+
     CompletableFuture<Function<CatalogEditor, Catalog>> prepareCreation(CreateIndexRequest request) {
         String name = request.indexName();
         // A feed that creates its index at each start tolerates only this error, whatever its definition.
         createEditor().checkNewIndexName(name);
+        Function<ObjectNode, Layout> layoutParser = createLayoutParser(null);
         return parseOnWorker(() -> {
             ObjectNode body = IndexDefinitions.parseBody(request.body());
             List<UpdateAliasesRequest.Action> aliases = UpdateAliasesRequest.extractAliases(name, body);
-            Layout layout = Layouts.parseLayout(body, null, term.settings());
+            Layout layout = layoutParser.apply(body);
             return editor ->
                     checkSize(AliasEditor.applyActions(editor.createIndex(name, layout), editor.seqNo(), aliases));
         });
@@ -69,10 +81,11 @@ final class CatalogService {
         String name = request.indexName();
         IndexMetadata index = proposer.getCatalog().getIndex(name);
         Layout previous = index.getTargetGeneration().layout();
+        Function<ObjectNode, Layout> layoutParser = createLayoutParser(previous);
         return parseOnWorker(() -> {
             ObjectNode body = IndexDefinitions.parseRebuildBody(request.body(), index);
             RebuildOptions options = RebuildOptions.extractOptions(body);
-            Layout layout = Layouts.parseLayout(body, previous, term.settings());
+            Layout layout = layoutParser.apply(body);
             options.checkFieldChanges(previous, layout);
             return editor -> {
                 Generation target = editor.catalog().getIndex(name).getTargetGeneration();

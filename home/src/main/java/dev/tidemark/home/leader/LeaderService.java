@@ -14,6 +14,7 @@ import dev.tidemark.home.api.GetReplicationRequest;
 import dev.tidemark.home.api.RefreshRequest;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.IndexDefinitions;
 import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.sequencer.LeaderTerm;
@@ -105,6 +106,7 @@ public final class LeaderService {
         Leader current = leader;
         if (current != null) {
             current.getSequencer().setRelaxesStrict(context.membership().hasFeatureVersion(Role.INDEX, 1));
+            current.getCatalogService().setClusterUpgraded(IndexDefinitions.isClusterUpgraded(context.membership()));
         }
     }
 

@@ -32,6 +32,7 @@ import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.transport.Request;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -124,7 +125,7 @@ class RebuildTest {
         beginRebuild("{'mappings':{'_source':{'excludes':['phone']}}}");
         List.of("us", "eu", "us", "eu").forEach(this::reportReady);
         home.write(createIndexWrite("a", "{'phone':'secret'}"));
-        beginRebuild("{'mappings':{'properties':{'phone':{'type':'long'}}}}");
+        beginRebuild("{'confirm_field_changes':['_source'],'mappings':{'properties':{'phone':{'type':'long'}}}}");
 
         assertThat(String.valueOf(home.write(Writes.createUpdate("a", "{'doc':{'other':1}}"))
                         .getFirst()
@@ -322,6 +323,29 @@ class RebuildTest {
                 .extracting(WriteResult::getHttpStatus)
                 .containsExactly(201, 400);
         assertFailure(new RollBackRebuildRequest(INDEX_NAME), 409);
+    }
+
+    @Test
+    void usesIndexingVersion3OnceEveryNodeHasAnnouncedItsFeatureVersion() {
+        String prefixedFormat =
+                "{'confirm_field_changes':['price'],'mappings':{'properties':{'year':{'type':'date','format':'8yyyy'}}}}";
+        home.announceFeatureVersion("us");
+        assertFailure(
+                new BeginRebuildRequest(
+                        INDEX_NAME, prefixedFormat.replace('\'', '"').getBytes(StandardCharsets.UTF_8), 0),
+                503);
+        beginRebuild("{}");
+        assertThat(getIndex().getTargetGeneration().layout().indexingVersion()).isEqualTo(2);
+        List.of("us", "eu").forEach(this::reportReady);
+
+        home.announceFeatureVersions(1);
+        beginRebuild(prefixedFormat);
+        assertThat(getIndex().getTargetGeneration().layout().indexingVersion()).isEqualTo(3);
+        List.of("us", "eu").forEach(this::reportReady);
+
+        home.announceFeatureVersions(0);
+        beginRebuild("{}");
+        assertThat(getIndex().getTargetGeneration().layout().indexingVersion()).isEqualTo(3);
     }
 
     @Test

@@ -217,6 +217,11 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         simulation.runFor(Duration.ofMillis(300));
     }
 
+    void announceFeatureVersions(int version) {
+        TOPOLOGY.nodes().forEach(node -> context.membership().observeFeatureVersion(node.name(), version));
+        simulation.runFor(Duration.ofMillis(300));
+    }
+
     int getUncommittedEntryCount() {
         return uncommitted.size();
     }

@@ -49,6 +49,7 @@ final class NodeSearch {
     private final AggregationCache aggregationCache;
     private final Schema schema;
     private final SearchDefinition search;
+    private final List<ShardView> views;
     private final List<Segment> segments;
 
     /** The ratio of the index's documents that are in these shards. */
@@ -73,6 +74,7 @@ final class NodeSearch {
         search =
                 SearchDefinition.parseSearch(Json.MAPPER.readTree(request.body()), schema, limits, request.nowMillis());
         share = (double) views.size() / views.getFirst().getLayout().shardCount();
+        this.views = views;
         this.segments = segments;
     }
 
@@ -88,7 +90,15 @@ final class NodeSearch {
             Query query = parser.parseQuery(search.query());
             Query hitQuery =
                     search.postFilter() == null ? query : addFilter(query, parser.parseQuery(search.postFilter()));
-            return executeQueries(parser, query, hitQuery, parseOrder());
+            UnmappedFieldCheck unmappedFields = new UnmappedFieldCheck(views, deadline);
+            if (search.hitFields().details() != null) {
+                unmappedFields.checkPatterns(
+                        schema, search.hitFields().details().getFieldPatterns());
+            }
+            ShardSearchResponse response = executeQueries(parser, query, hitQuery, parseOrder());
+            // The filters of aggregations are parsed during the execution.
+            unmappedFields.checkPatterns(schema, parser.getFieldPatterns());
+            return response;
         } catch (IllegalArgumentException e) {
             // Lucene rejects some queries only when it rewrites them, such as boosts whose product overflows.
             throw new ApiException(400, "query_shard_exception", "failed to execute query: " + e.getMessage(), e);

@@ -41,11 +41,11 @@ final class ShardInspection {
                     if (id == null) {
                         writeCandidates(TermSuggester.parseSuggesters(body, schema), searcher, deadline, generator);
                     } else {
-                        explainScore(
-                                new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis()).parseQuery(body),
-                                id,
-                                searcher,
-                                generator);
+                        QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis());
+                        Query query = parser.parseQuery(body);
+                        new UnmappedFieldCheck(List.of(view), deadline)
+                                .checkPatterns(schema, parser.getFieldPatterns());
+                        explainScore(query, id, searcher, generator);
                     }
                     return view;
                 });

@@ -31,7 +31,7 @@ final class DocValueFields {
 
     private boolean includesId;
 
-    DocValueFields(List<JsonNode> elements, Schema schema) {
+    DocValueFields(List<JsonNode> elements, Schema schema, FieldPatterns patterns) {
         int fieldCount = 0;
         for (JsonNode element : elements) {
             JsonObjectReader reader = new JsonObjectReader(
@@ -46,7 +46,7 @@ final class DocValueFields {
             // Magento also requests _score, for which OpenSearch returns nothing.
             List<FieldMapping> fields = pattern.equals(StoredDocuments.ID_FIELD) || pattern.equals("_score")
                     ? List.of()
-                    : FieldPatterns.listFields(schema, pattern, _ -> true);
+                    : patterns.listFields(schema, pattern, _ -> true);
             reader.rejectUnreadKeys();
             fieldCount += Math.max(1, fields.size());
             if (fieldCount > MAX_FIELD_COUNT) {

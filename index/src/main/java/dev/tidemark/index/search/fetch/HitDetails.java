@@ -12,6 +12,7 @@ import dev.tidemark.index.search.query.HighlightQueries;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -32,6 +33,7 @@ public final class HitDetails {
     private static final int MAX_WHOLE_QUERY_BUILDER_COUNT = 32;
 
     private final Schema schema;
+    private final FieldPatterns patterns = new FieldPatterns();
     private final DocValueFields docValueFields;
     private final Map<FieldMapping, HighlightOptions> highlightedFields = new LinkedHashMap<>();
     private final Supplier<Query> queryCompiler;
@@ -41,7 +43,7 @@ public final class HitDetails {
     private HitDetails(JsonObjectReader search, Schema schema, Supplier<Query> queryCompiler) {
         this.schema = schema;
         this.queryCompiler = queryCompiler;
-        docValueFields = new DocValueFields(search.listNodes("docvalue_fields"), schema);
+        docValueFields = new DocValueFields(search.listNodes("docvalue_fields"), schema, patterns);
         JsonNode highlight = search.findNode("highlight");
         if (highlight != null) {
             parseHighlight(new JsonObjectReader(highlight, "highlight", HighlightOptions.ERROR_TYPE));
@@ -61,9 +63,14 @@ public final class HitDetails {
         return new HitDetails(search, schema, () -> queryParser.apply(query));
     }
 
+    /** Returns the field patterns under which OpenSearch would return values of the fields that it maps dynamically. */
+    public Set<String> getFieldPatterns() {
+        return patterns.getExpandedPatterns();
+    }
+
     private void parseHighlight(JsonObjectReader highlight) {
         HighlightOptions defaults = HighlightOptions.DEFAULTS.readOverrides(highlight);
-        highlight.findNode("highlight_query");
+        boolean hasOwnQuery = highlight.findNode("highlight_query") != null;
         int patternCount = 0;
         for (JsonNode fields : highlight.listNodes("fields")) {
             patternCount += fields.size();
@@ -74,7 +81,10 @@ public final class HitDetails {
                 JsonObjectReader reader = new JsonObjectReader(json, "highlight.fields", HighlightOptions.ERROR_TYPE);
                 HighlightOptions options = defaults.readOverrides(reader);
                 reader.rejectUnreadKeys();
-                FieldPatterns.listFields(schema, pattern, _ -> true).stream()
+                // The search's own query is refused if it could match an unmapped field, so that field needs no
+                // highlight.
+                FieldPatterns resolver = options.requireFieldMatch() && !hasOwnQuery ? new FieldPatterns() : patterns;
+                resolver.listFields(schema, pattern, _ -> true).stream()
                         .filter(field -> field instanceof TextMapping || field instanceof KeywordMapping)
                         .forEach(field -> highlightedFields.put(field, options));
             });

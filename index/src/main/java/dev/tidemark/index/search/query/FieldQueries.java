@@ -38,6 +38,7 @@ final class FieldQueries {
     private static final int MAX_DATE_CLAUSE_COUNT = 16;
 
     final QueryBudget budget = new QueryBudget();
+    final FieldPatterns patterns = new FieldPatterns();
     private final long nowMillis;
     private boolean hasRelativeDates;
 

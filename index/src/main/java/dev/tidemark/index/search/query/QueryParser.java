@@ -11,6 +11,7 @@ import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.StoredDocuments;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause;
@@ -53,6 +54,11 @@ public final class QueryParser {
     /** Returns whether the matches of a query that this parser has returned depend on {@code nowMillis}. */
     public boolean hasRelativeDates() {
         return fieldQueries.hasRelativeDates();
+    }
+
+    /** Returns the field patterns of the queries that this parser has returned. */
+    public Set<String> getFieldPatterns() {
+        return fieldQueries.patterns.getExpandedPatterns();
     }
 
     /** Compiles {@code query}; null matches all documents. */
@@ -302,7 +308,7 @@ public final class QueryParser {
                     ? FieldQueries.NO_MATCH
                     : new ConstantScoreQuery(FieldQueries.createExistsQuery(field));
         }
-        schema.checkPattern(name.contains("*") ? name : name + ".*");
+        fieldQueries.patterns.addPattern(schema, name.contains("*") ? name : name + ".*");
         BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
         for (FieldMapping field : schema.getFields()) {
             if (Wildcards.matchesWildcard(name, field.getName())

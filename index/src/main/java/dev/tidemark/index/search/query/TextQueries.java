@@ -122,7 +122,9 @@ final class TextQueries {
             patternBoosts.put(parts[0], boost);
         }
         Map<FieldMapping, Float> boosts = new LinkedHashMap<>();
-        patternBoosts.forEach((pattern, boost) -> FieldPatterns.listFields(schema, pattern, TextQueries::acceptsText)
+        patternBoosts.forEach((pattern, boost) -> fieldQueries
+                .patterns
+                .listFields(schema, pattern, TextQueries::acceptsText)
                 .forEach(field -> boosts.merge(field, boost, (first, second) -> first * second)));
         return boosts;
     }

@@ -1,0 +1,187 @@
+package dev.tidemark.index.search;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.mapping.ObjectMapping.Dynamic;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.mapping.UnmappedPaths;
+import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.index.view.ShardView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses a field pattern while a live document of {@code views} has an unmapped field that the pattern could select. */
+record UnmappedFieldCheck(List<ShardView> views, SearchDeadline deadline) {
+    private static final int MAX_CACHED_BYTES = 8 << 20;
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    private static final int SCAN_STEP_DOCUMENT_COUNT = 4096;
+
+    private static final Cache<ScanKey, Scan> SCANS = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_BYTES)
+            .<ScanKey, Scan>weigher((key, scan) -> ENTRY_OVERHEAD_BYTES
+                    + Character.BYTES * key.prefix().length()
+                    + Integer.BYTES * scan.docIds().length)
+            .executor(Runnable::run)
+            .build();
+
+    private record ScanKey(Object segment, String prefix) {}
+
+    /** Of a segment's first {@code documentCount} documents, {@code docIds} have a selectable path. They include deleted ones. */
+    private record Scan(int documentCount, int[] docIds) {}
+
+    /** Each of {@code patterns} has a {@code *}. */
+    void checkPatterns(Schema schema, Collection<String> patterns) {
+        for (String pattern : patterns) {
+            if (schema.maySelectUnmappedField(pattern, Dynamic.UNSPECIFIED)) {
+                checkPattern(schema, pattern);
+            }
+        }
+    }
+
+    private void checkPattern(Schema schema, String pattern) {
+        // A longer path is recorded as ANY_PATH.
+        String prefix = pattern.substring(0, Math.min(pattern.indexOf('*'), UnmappedPaths.MAX_PATH_LENGTH + 1));
+        for (ShardView view : views) {
+            boolean indexesPaths = view.getLayout().indexingVersion() >= UnmappedPaths.MIN_INDEXING_VERSION;
+            for (LeafReaderContext leaf : view.getSearcher().getLeafContexts()) {
+                deadline.throwIfExpired();
+                String path = ShardReadException.<@Nullable String>readShard(
+                        view.getShard(),
+                        () -> indexesPaths
+                                ? findIndexedPath(leaf.reader(), prefix)
+                                : findStoredPath(leaf.reader(), schema, prefix));
+                if (path != null) {
+                    throw new ApiException(
+                            400,
+                            "query_shard_exception",
+                            "the search selects the fields [" + pattern + "], and a document has the field [" + path
+                                    + "], which is not in the mapping, so it is not indexed; list the fields, or use"
+                                    + " PUT /{index}/_mapping to add that field or to set [dynamic] to false");
+                }
+            }
+        }
+    }
+
+    /** Returns the paths that could contain a field that starts with {@code prefix}. */
+    private static List<String> listEnclosingPaths(String prefix) {
+        List<String> paths = new ArrayList<>(List.of(UnmappedPaths.ANY_PATH));
+        for (int end = prefix.indexOf('.'); end >= 0; end = prefix.indexOf('.', end + 1)) {
+            paths.add(prefix.substring(0, end));
+        }
+        return paths;
+    }
+
+    private @Nullable String findIndexedPath(LeafReader segment, String prefix) throws IOException {
+        Term first = UnmappedPaths.createTerm(prefix);
+        TermsEnum terms = Terms.getTerms(segment, first.field()).iterator();
+        for (String path : listEnclosingPaths(prefix)) {
+            if (terms.seekExact(UnmappedPaths.createTerm(path).bytes()) && hasLiveDocument(segment, terms)) {
+                return path;
+            }
+        }
+        for (BytesRef term = terms.seekCeil(first.bytes()) == TermsEnum.SeekStatus.END ? null : terms.term();
+                term != null && StringHelper.startsWith(term, first.bytes());
+                term = terms.next()) {
+            deadline.throwIfExpired();
+            if (hasLiveDocument(segment, terms)) {
+                return UnmappedPaths.decodePath(term);
+            }
+        }
+        return null;
+    }
+
+    private static boolean hasLiveDocument(LeafReader segment, TermsEnum terms) throws IOException {
+        PostingsEnum postings = terms.postings(null, PostingsEnum.NONE);
+        while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+            if (isLive(segment, postings.docID())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isLive(LeafReader segment, int docId) {
+        Bits liveDocs = segment.getLiveDocs();
+        return docId < segment.maxDoc() && (liveDocs == null || liveDocs.get(docId));
+    }
+
+    /**
+     * Reads the sources of a generation that has no terms for the paths. Each step is cached, so that concurrent searches, and those
+     * after a timeout or at a later tick, continue the scan.
+     */
+    private @Nullable String findStoredPath(LeafReader segment, Schema schema, String prefix) throws IOException {
+        ScanKey key = new ScanKey(
+                FilterLeafReader.unwrap(segment) instanceof MemoryReader memory
+                        ? memory.getSegmentBytes()
+                        : segment.getCoreCacheHelper().getKey(),
+                prefix);
+        StoredDocuments documents = new StoredDocuments(segment);
+        BinaryDocValues sources = DocValues.getBinary(segment, StoredDocuments.SOURCE_FIELD);
+        Scan scan = new Scan(0, new int[0]);
+        while (true) {
+            Scan cached = SCANS.getIfPresent(key);
+            if (cached != null && cached.documentCount() >= scan.documentCount()) {
+                scan = cached;
+            }
+            for (int docId : scan.docIds()) {
+                if (isLive(segment, docId)) {
+                    return findSourcePath(documents, docId, schema, prefix);
+                }
+            }
+            if (scan.documentCount() >= segment.maxDoc()) {
+                return null;
+            }
+            int endDocId = Math.min(segment.maxDoc(), scan.documentCount() + SCAN_STEP_DOCUMENT_COUNT);
+            IntStream.Builder docIds = IntStream.builder();
+            IntStream.of(scan.docIds()).forEach(docIds);
+            int docId = scan.documentCount();
+            try {
+                for (; docId < endDocId; docId++) {
+                    deadline.throwIfExpired();
+                    // A document that Lucene rejected is deleted, and may have no source.
+                    if ((isLive(segment, docId) || sources.advanceExact(docId))
+                            && findSourcePath(documents, docId, schema, prefix) != null) {
+                        docIds.add(docId);
+                    }
+                }
+            } finally {
+                scan = new Scan(docId, docIds.build().toArray());
+                SCANS.asMap()
+                        .merge(
+                                key,
+                                scan,
+                                (known, added) -> known.documentCount() < added.documentCount() ? added : known);
+            }
+        }
+    }
+
+    private static @Nullable String findSourcePath(StoredDocuments documents, int docId, Schema schema, String prefix)
+            throws IOException {
+        for (String path : schema.listUnmappedPaths(
+                documents.readContent(docId, documents.readSeqNo(docId)).source())) {
+            if (path.startsWith(prefix) || path.equals(UnmappedPaths.ANY_PATH) || prefix.startsWith(path + ".")) {
+                return path;
+            }
+        }
+        return null;
+    }
+}
