@@ -28,7 +28,9 @@ measured. The subscription and the frame have new components, and a 0.2.0 relay 
 cores, has no flow control. Its maximum lag fell from 8.1 and 8.8 s to 2.7, 3.3, 4.6 and 4.8 s. In the two worse runs the lag rose as it does after
 a change of parents. A kill and a pause of the leader gave 0.7 and 1.0 s.
 
-`SlowLinkTest.keepsDeliveringThroughADipOnAShortQueue` is expected to fail. It overstates the defect, because the simulated link has no congestion window.
+`SlowLinkTest.keepsDeliveringThroughADipOnAShortQueue` is expected to fail: it has 2.5 s of lag, of which 1.7 s is explained.
+On that simulated link, which has no congestion window, a burst of megabytes into a short queue also still takes several times as long as it
+should. That case was not tried on real TCP.
 
 ## Tried in vain
 - Fragments alone left the dip at 5.8 and 6.0 s.

@@ -1,6 +1,7 @@
 package dev.tidemark.channel.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.CheckedShard;
 import dev.tidemark.channel.LagRecorder;
@@ -74,6 +75,22 @@ class SlowLinkTest {
         channel.runWrites(Duration.ofMillis(900));
         channel.network.getProcess("home-1").resume();
         channel.waitUntil(() -> channel.isCurrent("eu-2"), Duration.ofSeconds(1));
+    }
+
+    /** An expected failure. Capacity and delay explain 1.7 s of lag. Once it passes, keep only the inner assertion. */
+    @Test
+    void keepsDeliveringThroughADipOnAShortQueue() {
+        link.setQueueing(ShapedLink.Queueing.PER_HOST);
+        link.setCapacity(50);
+        channel.startNodes();
+        LagRecorder recorder = new LagRecorder(channel, () -> channel.getSyncedSeqNo("eu-2"));
+        recorder.runWrites(Duration.ofSeconds(5), 50_000);
+        assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(500));
+        link.setCapacity(15);
+        recorder.runWrites(Duration.ofSeconds(6), 50_000);
+
+        assertThatThrownBy(() -> assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(2_000)))
+                .isInstanceOf(AssertionError.class);
     }
 
     /** Returns the bytes that the first relay has received over the WAN. */
