@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,8 +90,14 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     public boolean isReceiving() {
         EventLoop loop = context.loop();
         long statusTimeoutNanos = loop.scaleTimeout(LivenessTimeouts.INDEX_NODE_TIMEOUT.toNanos());
-        return listRelays().stream()
-                        .anyMatch(relay -> subscriber.getStatusAgeNanos(relay, Role.RELAY) < statusTimeoutNanos)
+        Predicate<String> hasStatus = relay -> subscriber.getStatusAgeNanos(relay, Role.RELAY) < statusTimeoutNanos;
+        String localNode = context.node().name();
+        List<String> remoteRelays =
+                listRelays().stream().filter(relay -> !relay.equals(localNode)).toList();
+        // The relay of this process needs no connection, so it counts only while no other is up.
+        return (remoteRelays.stream().anyMatch(hasStatus)
+                        || (hasStatus.test(localNode)
+                                && remoteRelays.stream().noneMatch(context.endpoint()::isResponsive)))
                 && loop.getNanoTime() - streamActivityNanos
                         < loop.scaleTimeout(LivenessTimeouts.SUBSCRIBER_TIMEOUT.toNanos());
     }
