@@ -8,6 +8,7 @@ import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.VotingSet;
@@ -239,14 +240,23 @@ final class MaxRegister {
     }
 
     private void maybeTakeHomeFloor() {
-        if (homeFloorSeqNo >= floorSeqNo
-                || peerIncarnations == null
-                || !store.getDurableState().includesIncarnations(peerIncarnations)) {
+        if (homeFloorSeqNo >= floorSeqNo) {
             return;
         }
-        if (mergedSeqNo >= 0 || hasWaitedForExpiry() || witness.excludesOtherProofs(getHighestIncarnation())) {
+        boolean hasPeerIncarnations =
+                peerIncarnations != null && store.getDurableState().includesIncarnations(peerIncarnations);
+        if (hasPeerIncarnations
+                ? mergedSeqNo >= 0 || hasWaitedForExpiry() || witness.excludesOtherProofs(getHighestIncarnation())
+                : hasWaitedForExpiry() && areBothPeersDrained()) {
             lowerFloor(homeFloorSeqNo);
         }
+    }
+
+    /** Two dead peers are replaced only on this relay's report, and until then no point can be published. */
+    boolean areBothPeersDrained() {
+        return getVotingSet().listRelays().stream()
+                .noneMatch(relay ->
+                        !relay.equals(localNode) && context.getTopology().getState(relay) == NodeState.ACTIVE);
     }
 
     private boolean hasWaitedForExpiry() {

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.readpoint.RegisterProtocol.Exchange;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +66,23 @@ class IncarnationTest {
         isolateRelay("relay-1");
         region.simulation.runFor(Duration.ofSeconds(3));
         assertThat(callRelay("relay-2").resultNow().getIncarnation("relay-1")).isEqualTo(incarnation);
+    }
+
+    @Test
+    void reportsItselfAvailableWithoutAPeerOnceBothAreDrained() {
+        List.of("relay-1", "relay-2")
+                .forEach(relay -> region.network.getProcess(relay).kill());
+        restartRelayEmpty("relay-3");
+        region.commitTopology(_ -> new Topology(
+                "us",
+                region.catalog.topology().nodes(),
+                Map.of("relay-1", NodeState.DRAINING, "relay-2", NodeState.DRAINING),
+                Map.of()));
+        region.reportedStatuses.clear();
+        region.simulation.runFor(RECOVERY_TIME);
+
+        assertThat(region.reportedStatuses).isNotEmpty();
+        assertThat(region.reportedStatuses.getLast().unavailableNodes()).doesNotContain("relay-3");
     }
 
     private CompletableFuture<RegisterValue> callRelay(String relay) {
