@@ -6,12 +6,13 @@
  * that tick too and knows no shard for which the point must wait.
  *
  * Faults: one relay stops, or hears nothing from copy 0. Copy 0 falls silent or cannot write its disk, and then returns
- * or counts as lost after a timeout. The region is either fresh or catching up.
+ * or counts as lost after a timeout. The region is either fresh or catching up. A copy that returns behind the point may replay
+ * without end, and a catch-up may begin meanwhile.
  *
  * Checked:
  *   - a point is synced on two relays, and any two live relays can confirm it;
  *   - the point passes a copy only for the sake of another index, only after a fault of that copy, and during a catch-up
- *     only once the copy is lost;
+ *     only once the copy is lost or has been passed;
  *   - a copy that cannot write answers until the point passes it;
  *   - when the system can take no further step, the point is at home's position.
  *
@@ -21,12 +22,13 @@
  *   CONFIRM_AFTER_SYNC    a register accepts only a tick that its own relay has synced
  *   SILENT_IS_LOST        a catch-up does not wait for a silent or failed copy
  *   NO_LOSS_TIMEOUT       a catch-up waits for it for ever
+ *   AWAIT_PASSED          a catch-up waits for a copy that the point has passed
  *   FAILURE_CLOSES_READER a copy that cannot write releases its ticks
  */
 #define TICKS 2
 #define NONE 3
 
-mtype = { FOLLOWING, SILENT, FAILED };
+mtype = { FOLLOWING, SILENT, FAILED, PASSED };
 
 mtype state = FOLLOWING;  /* of copy 0 */
 byte point, synced[3], proposal[3], position[2], stopped_relay = NONE, isolated_relay = NONE;
@@ -39,10 +41,12 @@ bool catching_up, timed_out, has_reader = true, had_fault;
 /* For the isolated relay, the copy has timed out long ago. */
 #if defined(SILENT_IS_LOST)
 #define MAY_RETURN(r) false
+#elif defined(AWAIT_PASSED)
+#define MAY_RETURN(r) (catching_up && !timed_out && r != isolated_relay)
 #elif defined(NO_LOSS_TIMEOUT)
 #define MAY_RETURN(r) catching_up
 #else
-#define MAY_RETURN(r) (catching_up && !timed_out && r != isolated_relay)
+#define MAY_RETURN(r) (catching_up && !timed_out && state != PASSED && r != isolated_relay)
 #endif
 
 #define PROPOSER_WAITS(r, t) (position[0] < t && (SEES_FOLLOWING(r) || MAY_RETURN(r)))
@@ -71,7 +75,7 @@ inline publish_tick(t) {
   point = t;
   assert((synced[0] >= point) + (synced[1] >= point) + (synced[2] >= point) >= 2);
   assert(position[1] >= point);
-  assert(position[0] >= point || (had_fault && (!catching_up || timed_out)))
+  assert(position[0] >= point || (had_fault && (!catching_up || timed_out || state == PASSED)))
 }
 
 proctype Relay(byte r) {
@@ -102,8 +106,10 @@ init {
        has_reader = state != FAILED
 #endif
      }
-  :: d_step { state != FOLLOWING && !timed_out -> state = FOLLOWING; has_reader = true }
-  :: d_step { state != FOLLOWING && !timed_out -> timed_out = true }
+  :: d_step { (state == SILENT || state == FAILED) && !timed_out -> state = FOLLOWING; has_reader = true }
+  :: d_step { (state == SILENT || state == FAILED) && !timed_out -> timed_out = true }
+  :: d_step { state == FOLLOWING && position[0] < point -> state = PASSED }
+  :: d_step { state == PASSED && !catching_up -> catching_up = true }
   :: d_step { CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) < 2 -> assert(false) }
   :: d_step { position[0] >= point && !has_reader -> assert(has_reader) }
   :: timeout -> assert(point == TICKS); break

@@ -23,10 +23,22 @@ backfill, would still have gaps, so `export` must fail in any case.
 **Cost.** A relay decodes its log since the backup once per exported index. While the logs reach that far, `export` no longer
 looks up every id of the backup. Not measured.
 
-**What remains.** Three cases, for which the information does not exist. (1) An id that was created and deleted between the backup
-and the start of the relays' logs is stored nowhere; `export` names that position. (2) A region that has not reached a rolled-back
-or empty home cannot know that a bare `min_watermark` belongs to another history. Skipping positions by the wall clock would help
-an empty home, but a home on rolled-back disks does not know that it must. Asking home would end reads during a cut. (3) If two of
-a region's three relays lose their disks, the third is down and every index node restarts, nothing that runs knows the region's
-last second. That is the loss of a majority of a group's disks. Closing it needs a sync on each index node before each tick is
-served, which was not tried.
+## A region followed a restored history
+
+**How it showed.** This needs one lost disk, not two as first thought. One relay had stopped before the backup, one was wiped, and the third was down. The first two
+followed the restored home, and a deleted document was found again (`readpoint_region_follows_restored_history.py`).
+
+**Cause.** A relay entered a new epoch with the consent of one peer. That covers the read point only if neither has lost it.
+
+**Fix.** The first relay to pass a restore needs the status of every active voter, or a read point from before the restore, which it has read after learning of
+it. `History.findRestoreSeqNo` knows a restore by the exact length of its epoch, so no format has changed.
+
+**Tests.** `RestoredHomeTest`, and `ServedHistoryTest.knowsARestoreToBeLosslessOnlyFromAnEarlierReadPoint`.
+
+**Cost.** After a restore, a region that has both a dead relay and no read point waits until that relay is started or replaced.
+
+**Tried in vain.** At first every region needed all three relays. An independent model tester showed that one dead relay then froze a healthy region after a
+restore that had lost nothing (`readpoint_dead_relay_blocks_restored_region.py`).
+
+**Limit.** If every disk that knew the later writes is lost, nothing can object. And a home on rolled-back disks opens an epoch like any other, so there the same
+three faults still suffice. To the two relays, that run equals one without a loss, in which they must resume.

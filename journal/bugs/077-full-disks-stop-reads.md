@@ -13,5 +13,15 @@ The other shards of the same index no longer move the point past such a shard.
 
 **Cost.** The retained readers keep their heap and their deleted scratch files meanwhile; not measured.
 
-**What remains.** If another index can advance, it moves the point, and the full one answers 503 between its retries (the script's `--other-index`). A region has one watermark, so one of the two must yield, and a
-node that cannot write counts as dead. Two voting relays on full disks likewise count as two dead ones.
+## Why the rest cannot be fixed
+
+If another index can advance, it moves the point, and the full one answers 503 between its retries (the script's `--other-index`). Let A be the index that can
+store nothing more, with a saved write at position 10 that it lacks, and let B have one at 11.
+
+1. B's write must be visible within 3 s, so some response then carries a watermark of at least 11.
+2. The region has one watermark, which never decreases, so every later response of A carries at least 11.
+3. A response is the exact state at its watermark, so it must include the write at 10, which A lacks.
+
+One of these must yield, or A's answer. A stale answer under the new watermark would be wrong, and would meet a `min_watermark` without its write. A watermark for each
+index would break the second promise. Holding B back would let one full disk stop a whole region. So A refuses, as if its nodes were dead. Keeping A's writes in memory
+only delays this until the heap is full; a retry already does so until its first flush. Two voting relays on full disks likewise count as two dead ones.

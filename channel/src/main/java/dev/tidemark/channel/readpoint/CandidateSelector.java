@@ -23,15 +23,9 @@ import java.util.function.Predicate;
  *
  * <p>The point gives up an index's answers only to keep another index fresh. It therefore waits for every shard that is
  * about to reach it. During a catch-up no index is fresh, and a shard that is passed could not answer until the end, so the
- * point then waits for every shard that is not lost. {@code models/point_advance.pml} and {@code models/placement.pml} check this.
+ * point then waits for every shard that is neither lost nor passed already. {@code models/point_advance.pml} and {@code models/placement.pml} check this.
  */
 final class CandidateSelector {
-    /**
-     * The point waits for a shard that is up to this far behind it, which is 2 s at the highest tick rate. A second copy
-     * that takes over is often that far behind, and its index answers nothing while it pursues a moving point.
-     */
-    private static final int MAX_AWAITED_TICK_COUNT = 40;
-
     /** What one shard says of one tick. An index has the last vote, in this order, that any of its shards has. */
     private enum Vote {
         /** It answers neither at the point nor at the tick. */
@@ -143,13 +137,16 @@ final class CandidateSelector {
         List<String> placedNodes = generation.listReplicaNodes(region, shard.shardNumber());
         boolean existsAtPoint = index.id() <= point.seqNo();
         boolean readAtPoint = existsAtPoint && !switching;
+        boolean awaitedInCatchUp = catchingUp && !table.hasPassedShard(point, shard);
         Vote vote = collectVote(shard, placedNodes, tick);
         if (vote != Vote.LOST) {
-            return vote == Vote.BLOCKS && readAtPoint && !catchingUp && isFarBehindPoint(shard) ? Vote.ABSTAINS : vote;
+            return vote == Vote.BLOCKS && readAtPoint && !awaitedInCatchUp && isFarBehindPoint(shard)
+                    ? Vote.ABSTAINS
+                    : vote;
         }
         // I8: the point waits for each shard of a new generation that a live node is completing.
         if ((!readAtPoint && isStarting(shard, generation))
-                || (catchingUp
+                || (awaitedInCatchUp
                         && existsAtPoint
                         && placedNodes.stream()
                                 .anyMatch(node ->
@@ -177,8 +174,8 @@ final class CandidateSelector {
         return getReplicas(shard).values().stream()
                 .filter(replica -> replica.state() != State.FAILED)
                 .map(ReplicaStatus::heldTicks)
-                .allMatch(
-                        ticks -> ticks.isEmpty() || ticks.getLast().number() < point.number() - MAX_AWAITED_TICK_COUNT);
+                .allMatch(ticks -> ticks.isEmpty()
+                        || ReplicaTable.isFarBehind(ticks.getLast().number(), point));
     }
 
     private boolean isStarting(ShardId shard, Generation generation) {

@@ -78,6 +78,8 @@ public final class ReadPointService implements RelayObserver {
     private boolean exchangedSinceProbe;
     private long lastProposalNanos;
     private long homeReseedSeqNo;
+    private long homeRestoreSeqNo;
+    private long losslessRestoreSeqNo;
 
     private ReadPointService(
             RoleContext context,
@@ -169,6 +171,11 @@ public final class ReadPointService implements RelayObserver {
                 : Long.MAX_VALUE;
     }
 
+    @Override
+    public long getLosslessRestoreSeqNo() {
+        return losslessRestoreSeqNo;
+    }
+
     /**
      * A leaf relay is ready to take over from a voter once its log has reached the newest voting set, and the position
      * that home had when the process started, and while it keeps up with a voter. No relay is ready while its disk does not keep up.
@@ -179,7 +186,8 @@ public final class ReadPointService implements RelayObserver {
         }
         LinkStatus link = linkStatus.get();
         return register.isVoting()
-                ? register.hasReachedFloor() && pointProgress.isCurrent()
+                ? (register.hasReachedFloor() || (register.isRecovered() && register.areBothPeersDrained()))
+                        && pointProgress.isCurrent()
                 : register.getSyncedTick().seqNo() >= register.getFirstHomeSeqNo()
                         && register.getVotingSet().version()
                                 >= context.getTopology().getVotingSet(region).version()
@@ -299,7 +307,15 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void runExchange(Tick candidate) {
-        exchangeClient.exchange(candidate).thenAccept(observed -> loop.execute(() -> publishPoint(observed.tick())));
+        long restoreSeqNo = homeRestoreSeqNo;
+        exchangeClient
+                .exchange(candidate)
+                .thenAccept(observed -> loop.execute(() -> {
+                    if (observed.tick().seqNo() < restoreSeqNo) {
+                        losslessRestoreSeqNo = restoreSeqNo;
+                    }
+                    publishPoint(observed.tick());
+                }));
     }
 
     private void publishPoint(Tick point) {
@@ -357,6 +373,7 @@ public final class ReadPointService implements RelayObserver {
         }
         historyMismatch = mismatch;
         homeReseedSeqNo = position.history().reseedSeqNo();
+        homeRestoreSeqNo = position.history().findRestoreSeqNo(position.seqNo());
         homeReachable = !mismatch;
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());
@@ -366,6 +383,9 @@ public final class ReadPointService implements RelayObserver {
 
     private void reportRegion() {
         replicas.discardExpiredEntries();
+        if (register.hasReachedFloor()) {
+            replicas.observePoint(store.getPendingState().tick());
+        }
         readiness.probeNodes(logProgress.getRequiredSeqNo());
         servedHistories.discardInactiveNodes(context.getTopology().listActiveNodes(region, Role.INDEX));
         // Home gives no floor during a mismatch, and accepts a re-seed only after a report of it.

@@ -13,4 +13,9 @@ public interface RelayObserver {
 
     /** Returns the position after which the relay must keep its log, whatever the retention limit. */
     long getReplayFloorSeqNo();
+
+    /** Returns the position of home's restore once a majority has shown that the read point precedes it, and otherwise 0. */
+    default long getLosslessRestoreSeqNo() {
+        return 0;
+    }
 }

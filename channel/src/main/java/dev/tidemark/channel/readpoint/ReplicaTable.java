@@ -2,6 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.transport.LivenessTimeouts;
 import java.time.Duration;
@@ -28,6 +29,12 @@ final class ReplicaTable {
     /** A catch-up waits this long for a replica that has failed or stopped reporting, which covers a restart. */
     static final Duration RETURN_TIMEOUT = Duration.ofSeconds(45);
 
+    /**
+     * The point waits for a shard that is up to this far behind it, which is 2 s at the highest tick rate. A second copy
+     * that takes over is often that far behind, and its index answers nothing while it pursues a moving point.
+     */
+    private static final int MAX_AWAITED_TICK_COUNT = 40;
+
     /** The first and the last report of a replica's failures, of which none was {@link #RETURN_TIMEOUT} after the previous. */
     private record FailurePeriod(long startNanos, long endNanos) {}
 
@@ -46,6 +53,12 @@ final class ReplicaTable {
     private final Map<ReplicaId, Long> behindNanoTimes = new HashMap<>();
 
     private final Map<ReplicaId, FailurePeriod> failurePeriods = new HashMap<>();
+
+    /** The newest tick that any replica of a shard has held, also before a restart, until the point is far past it. */
+    private final Map<ShardId, Long> highestTickNumbers = new HashMap<>();
+
+    /** The register when this relay had recovered. Every shard may have held it. */
+    private long firstPointNumber = Long.MAX_VALUE;
 
     /** When each node last reported that it is connected. */
     private final Map<String, Long> liveNanoTimes = new HashMap<>();
@@ -89,12 +102,31 @@ final class ReplicaTable {
                         new FailurePeriod(now, now),
                         (period, _) -> new FailurePeriod(period.startNanos(), now));
             }
+            if (!replica.heldTicks().isEmpty()) {
+                highestTickNumbers.merge(
+                        replica.shard(), replica.heldTicks().getLast().number(), Math::max);
+            }
             NavigableMap<Long, Long> history = leadingSeqNos.computeIfAbsent(replica.shard(), _ -> new TreeMap<>());
             if (history.isEmpty()
                     || replica.getNewestHeldSeqNo() > history.lastEntry().getValue()) {
                 history.put(now, replica.getNewestHeldSeqNo());
             }
         }
+    }
+
+    /** Takes the register of a relay that has reached its floor. */
+    void observePoint(Tick point) {
+        firstPointNumber = Math.min(firstPointNumber, point.number());
+        highestTickNumbers.values().removeIf(number -> isFarBehind(number, point));
+    }
+
+    /** Returns whether this relay has seen the point move far past every replica of {@code shard}. */
+    boolean hasPassedShard(Tick point, ShardId shard) {
+        return isFarBehind(Math.max(firstPointNumber, highestTickNumbers.getOrDefault(shard, 0L)), point);
+    }
+
+    static boolean isFarBehind(long tickNumber, Tick point) {
+        return tickNumber < point.number() - MAX_AWAITED_TICK_COUNT;
     }
 
     void discardExpiredEntries() {

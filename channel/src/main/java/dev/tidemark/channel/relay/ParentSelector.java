@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class ParentSelector {
     private final RoleContext context;
     private final SegmentLog log;
     private final Subscriber subscriber;
+    private final LongSupplier losslessRestoreSeqNo;
     private final String self;
     private final boolean prefersFollowers;
 
@@ -80,7 +82,8 @@ final class ParentSelector {
     /** When this relay last had what the log nodes had, or changed its parent. */
     private long parentCurrentNanos;
 
-    ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber) {
+    ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber, LongSupplier losslessRestoreSeqNo) {
+        this.losslessRestoreSeqNo = losslessRestoreSeqNo;
         this.context = context;
         this.log = log;
         this.peerProgress = new ProgressTracker(
@@ -344,7 +347,7 @@ final class ParentSelector {
      * relays. A relay that is behind the end of a backup agrees with both the region's history and the restored home's.
      * The read point is on two relays, so before it enters another epoch it must have one peer's status, and no peer's
      * history may conflict. If the operator drains both peers, it needs none, because their replacement needs its report.
-     * One of those two relays may have lost its disk, so the first relay to pass a restore needs the status of every active peer.
+     * One of those two relays may have lost its disk, so the first relay to pass a restore needs the read point, or the status of every active peer.
      */
     boolean isHistoryCompatible(History history, long seqNo) {
         long headSeqNo = log.getHeadSeqNo();
@@ -368,6 +371,7 @@ final class ParentSelector {
     private boolean awaitsPeersAtRestore(History history, long seqNo, List<Source> livePeers) {
         long restoreSeqNo = history.findRestoreSeqNo(seqNo);
         if (restoreSeqNo <= Math.max(log.getHeadSeqNo(), history.reseedSeqNo())
+                || restoreSeqNo == losslessRestoreSeqNo.getAsLong()
                 || livePeers.stream()
                         .anyMatch(peer -> peer.status()
                                         .history()
@@ -382,7 +386,7 @@ final class ParentSelector {
                 .toList();
         if (!missingPeers.isEmpty() && !missingPeers.equals(loggedMissingPeers)) {
             LOG.warn(
-                    "home was restored, and the relays {} may hold later writes; this relay follows home once they answer or are drained",
+                    "home was restored, and the relays {} may hold later writes; this relay follows home once they answer or the read point is known",
                     missingPeers);
             loggedMissingPeers = missingPeers;
         }

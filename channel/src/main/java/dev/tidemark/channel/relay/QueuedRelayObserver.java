@@ -16,6 +16,7 @@ public final class QueuedRelayObserver implements RelayObserver {
     /** Keeps the whole log until the observer has had the first catalog. */
     private volatile long replayFloorSeqNo;
 
+    private volatile long losslessRestoreSeqNo;
     private boolean polling;
 
     public QueuedRelayObserver(RelayObserver observer, EventLoop loop) {
@@ -46,7 +47,13 @@ public final class QueuedRelayObserver implements RelayObserver {
         return replayFloorSeqNo;
     }
 
+    @Override
+    public long getLosslessRestoreSeqNo() {
+        return losslessRestoreSeqNo;
+    }
+
     private void pollFloor() {
+        losslessRestoreSeqNo = observer.getLosslessRestoreSeqNo();
         replayFloorSeqNo = observer.getReplayFloorSeqNo();
     }
 }

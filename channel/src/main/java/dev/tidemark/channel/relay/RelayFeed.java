@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,14 +66,15 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     private long gapCount;
 
     /** {@code catalogListener} receives each new catalog before the log syncs its tick. */
-    RelayFeed(RoleContext context, SegmentLog log, Consumer<Catalog> catalogListener) {
+    RelayFeed(
+            RoleContext context, SegmentLog log, Consumer<Catalog> catalogListener, LongSupplier losslessRestoreSeqNo) {
         this.context = context;
         this.log = log;
         this.catalogListener = catalogListener;
         gaplessNanos = context.loop().getNanoTime();
         publisher = new Publisher(context, log, () -> upstream);
         subscriber = new Subscriber(context);
-        selector = new ParentSelector(context, log, subscriber);
+        selector = new ParentSelector(context, log, subscriber, losslessRestoreSeqNo);
         repair = new HoleRepair(log, subscriber);
         forwarder = new BackfillForwarder(context, this);
         ProxiedBackfillRequest.registerHandler(context);

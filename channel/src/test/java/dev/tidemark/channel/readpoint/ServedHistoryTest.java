@@ -63,6 +63,27 @@ class ServedHistoryTest {
         assertThat(region.reportedStatuses.getLast().link().needsReseed()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"lossless", "later point", "empty relay"})
+    void knowsARestoreToBeLosslessOnlyFromAnEarlierReadPoint(String scenario) {
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.writing = false;
+        region.network.getProcess("relay-3").kill();
+        if (scenario.equals("empty relay")) {
+            region.network.getProcess("relay-2").kill();
+            region.startRelay("relay-2", new SimulatedDisk());
+        }
+        long restoreSeqNo = region.getCommittedTick().seqNo() + (scenario.equals("later point") ? -100 : 1);
+        region.homeHistory = region.homeHistory
+                .appendEpoch(8, restoreSeqNo)
+                .appendEpoch(9, restoreSeqNo + History.SKIPPED_SEQ_NO_COUNT + 1);
+        region.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(region.observersByRelay.get("relay-1").getLosslessRestoreSeqNo())
+                .isEqualTo(scenario.equals("lossless") ? restoreSeqNo : 0);
+    }
+
     private void restartIndexNodes() {
         SimulatedRegion.INDEX_NODES.forEach(
                 node -> region.network.getProcess(node).kill());

@@ -59,6 +59,7 @@ final class SimulatedRegion {
 
     final Set<String> stalledIndexNodes = new HashSet<>();
     final Map<String, LinkStatus> linksByRelay = new HashMap<>();
+    final Map<String, RelayObserver> observersByRelay = new HashMap<>();
     final Set<String> stalledRelays = new HashSet<>();
     final Map<String, RegionLink.View> views = new TreeMap<>();
     final List<RegionStatus> reportedStatuses = new ArrayList<>();
@@ -161,6 +162,7 @@ final class SimulatedRegion {
                         .schedule(Duration.ofMillis(context.random().nextInt(8)), task),
                 createHomeClient(context),
                 () -> linksByRelay.getOrDefault(name, new LinkStatus(null, null, List.of(), 0, 0, 0, 0, false)));
+        observersByRelay.put(name, service);
         service.onCatalog(catalog);
         context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 40)), () -> {
             if (!stalledRelays.contains(name)) {

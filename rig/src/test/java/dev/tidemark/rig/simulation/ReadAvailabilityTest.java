@@ -27,6 +27,7 @@ class ReadAvailabilityTest {
 
     private SimulatedCluster cluster;
     private RegionStatus lastStatus;
+    private RegionStatus lastHomeStatus;
     private int writeCount;
 
     @ParameterizedTest
@@ -73,6 +74,36 @@ class ReadAvailabilityTest {
         runForSeconds(2);
 
         assertThat(lastStatus.lagMs()).isGreaterThan(15_000);
+    }
+
+    @Test
+    void doesNotWaitAfterAShortCutForAShardThatReplaysFarBehindThePoint() {
+        startCluster(1, Map.of());
+        createOtherIndex();
+        SimulatedNode holder = getHolder(0);
+        holder.getCpu().setRate(0.1);
+        runForSeconds(1);
+        holder.killProcess(holder.getDisks());
+        runForSeconds(10);
+        holder.startProcess();
+        runForSeconds(3);
+        assertThat(lastStatus.lagMs()).isLessThan(1_000);
+        cluster.getNetwork()
+                .setPartition((from, to) -> from.startsWith(SizedRegion.NAME) != to.startsWith(SizedRegion.NAME));
+        runForSeconds(7);
+        cluster.getNetwork().setPartition((_, _) -> false);
+        runForSeconds(6);
+
+        assertThat(lastStatus.lagMs()).isLessThan(1_000);
+    }
+
+    @Test
+    void namesAnIndexNodeThatIsAlsoARelayAndAcceptsNoConnections() {
+        startCluster(1, Map.of());
+        cluster.getNetwork().setFirewalledNodes(Set.of("home-node-3"));
+        runForSeconds(6);
+
+        assertThat(lastHomeStatus.replicas()).containsOnlyKeys("home-node-1", "home-node-2");
     }
 
     @Test
@@ -169,6 +200,9 @@ class ReadAvailabilityTest {
     private Object recordStatus(Object message) {
         if (message instanceof RegionStatus status && status.region().equals(SizedRegion.NAME)) {
             lastStatus = status;
+        }
+        if (message instanceof RegionStatus status && status.relayNode().equals("home-node-1")) {
+            lastHomeStatus = status;
         }
         return message;
     }
