@@ -1,21 +1,39 @@
 package dev.tidemark.core;
 
+import java.util.List;
+import java.util.regex.Pattern;
+
 /** Patterns in which {@code *} stands for any text. */
 public final class Wildcards {
+    private static final Pattern ASTERISKS = Pattern.compile("\\*++");
+
+    /** The literal parts of a pattern. Only the first and last can be empty, so the text alone bounds the cost of a match. */
+    public record CompiledPattern(List<String> parts) {
+        /** Matches without backtracking: each literal part takes its first occurrence, and the last part the suffix. */
+        public boolean matchesText(String text) {
+            if (parts.size() == 1) {
+                return parts.getFirst().equals(text);
+            }
+            int position = text.startsWith(parts.getFirst()) ? parts.getFirst().length() : -1;
+            for (int i = 1; i < parts.size() - 1 && position >= 0; i++) {
+                int start = text.indexOf(parts.get(i), position);
+                position = start < 0 ? -1 : start + parts.get(i).length();
+            }
+            String suffix = parts.getLast();
+            return position >= 0 && text.length() - position >= suffix.length() && text.endsWith(suffix);
+        }
+    }
+
     private Wildcards() {}
 
-    /** Matches without backtracking: each literal part takes its first occurrence, and the last part the suffix. */
+    public static CompiledPattern compilePattern(String pattern) {
+        return new CompiledPattern(List.of(ASTERISKS.split(pattern, -1)));
+    }
+
+    /** Takes time in proportion to the length of {@code pattern}. For many texts, use {@link #compilePattern}. */
     public static boolean matchesWildcard(String pattern, String text) {
-        if (pattern.indexOf('*') < 0) {
-            return pattern.equals(text);
-        }
-        String[] parts = pattern.split("\\*", -1);
-        int position = text.startsWith(parts[0]) ? parts[0].length() : -1;
-        for (int i = 1; i < parts.length - 1 && position >= 0; i++) {
-            int start = text.indexOf(parts[i], position);
-            position = start < 0 ? -1 : start + parts[i].length();
-        }
-        String suffix = parts[parts.length - 1];
-        return position >= 0 && text.length() - position >= suffix.length() && text.endsWith(suffix);
+        return pattern.indexOf('*') < 0
+                ? pattern.equals(text)
+                : compilePattern(pattern).matchesText(text);
     }
 }

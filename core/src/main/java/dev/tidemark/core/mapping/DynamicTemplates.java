@@ -2,6 +2,7 @@ package dev.tidemark.core.mapping;
 
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.Wildcards;
+import dev.tidemark.core.Wildcards.CompiledPattern;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +27,9 @@ final class DynamicTemplates {
     private final List<Template> templates = new ArrayList<>();
     private final boolean detectsDates;
 
-    private record Filter(String include, @Nullable String exclude) {
+    private record Filter(CompiledPattern include, @Nullable CompiledPattern exclude) {
         boolean matchesText(String text) {
-            return Wildcards.matchesWildcard(include, text)
-                    && (exclude == null || !Wildcards.matchesWildcard(exclude, text));
+            return include.matchesText(text) && (exclude == null || !exclude.matchesText(text));
         }
     }
 
@@ -75,7 +75,10 @@ final class DynamicTemplates {
     }
 
     private static Filter parseFilter(JsonObjectReader template, String includeKey, String excludeKey) {
-        return new Filter(template.getString(includeKey, "*"), template.findString(excludeKey));
+        String include = template.getString(includeKey, "*");
+        String exclude = template.findString(excludeKey);
+        return new Filter(
+                Wildcards.compilePattern(include), exclude == null ? null : Wildcards.compilePattern(exclude));
     }
 
     /** Returns the most {@link AnalysisBudget} steps of {@link #listCopyTargets} for a path of {@code pathLength} characters. */
@@ -98,8 +101,10 @@ final class DynamicTemplates {
     List<FieldMapping> listPossibleTargetsBelow(String prefix) {
         return templates.stream()
                 .filter(template -> {
-                    String[] parts = template.condition().pathFilter().include().split("\\*", 2);
-                    return parts[0].startsWith(prefix) || (parts.length == 2 && prefix.startsWith(parts[0]));
+                    List<String> parts =
+                            template.condition().pathFilter().include().parts();
+                    return parts.getFirst().startsWith(prefix)
+                            || (parts.size() > 1 && prefix.startsWith(parts.getFirst()));
                 })
                 .flatMap(template -> template.copyTargets().stream())
                 .toList();

@@ -96,6 +96,7 @@ final class AliasRoutes {
         if (actions.isEmpty()) {
             throw body.createError("requires [actions]");
         }
+        UpdateAliasesRequest.checkLimits(actions);
         return actions;
     }
 

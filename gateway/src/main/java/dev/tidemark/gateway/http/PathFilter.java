@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.filter.TokenFilter;
 
@@ -15,12 +14,25 @@ final class PathFilter extends TokenFilter {
     /** Each property of the response can be compared with every segment. */
     private static final int MAX_SEGMENT_COUNT = 1024;
 
-    /** The segments of each pattern that remain to be matched below the current property. */
-    private final Set<List<String>> patterns;
+    /** One segment of a pattern, with those after it. It is compared by identity, so that a lookup takes constant time. */
+    private static final class Segment {
+        final Wildcards.CompiledPattern pattern;
+        final boolean matchesAnyDepth;
+        final @Nullable Segment next;
+
+        Segment(String text, @Nullable Segment next) {
+            pattern = Wildcards.compilePattern(text.replace("\\.", "."));
+            matchesAnyDepth = text.equals("**");
+            this.next = next;
+        }
+    }
+
+    /** The segments that remain to be matched below the current property. */
+    private final Set<Segment> patterns;
 
     private final boolean inclusive;
 
-    PathFilter(Set<List<String>> patterns, boolean inclusive) {
+    private PathFilter(Set<Segment> patterns, boolean inclusive) {
         this.patterns = patterns;
         this.inclusive = inclusive;
     }
@@ -36,12 +48,10 @@ final class PathFilter extends TokenFilter {
         }
         List<PathFilter> filters = new ArrayList<>();
         for (boolean inclusive : new boolean[] {false, true}) {
-            Set<List<String>> patterns = new LinkedHashSet<>();
+            Set<Segment> patterns = new LinkedHashSet<>();
             for (String pattern : filterPath.split("\\s*,\\s*", -1)) {
                 if (!pattern.isEmpty() && pattern.startsWith("-") != inclusive) {
-                    patterns.add(Stream.of(pattern.substring(inclusive ? 0 : 1).split("(?<!\\\\)\\.", -1))
-                            .map(segment -> segment.replace("\\.", "."))
-                            .toList());
+                    patterns.add(parseSegments(pattern.substring(inclusive ? 0 : 1)));
                 }
             }
             if (!patterns.isEmpty()) {
@@ -51,20 +61,32 @@ final class PathFilter extends TokenFilter {
         return filters;
     }
 
-    @Override
-    public @Nullable TokenFilter includeProperty(String name) {
-        Set<List<String>> remaining = new LinkedHashSet<>();
-        for (List<String> pattern : patterns) {
-            int position = 0;
-            while (position < pattern.size() - 1 && pattern.get(position).equals("**")) {
-                remaining.add(pattern.subList(position++, pattern.size()));
-            }
-            if (Wildcards.matchesWildcard(pattern.get(position), name)) {
-                remaining.add(pattern.subList(position + 1, pattern.size()));
+    private static Segment parseSegments(String pattern) {
+        String[] texts = pattern.split("(?<!\\\\)\\.", -1);
+        Segment first = new Segment(texts[texts.length - 1], null);
+        for (int i = texts.length - 2; i >= 0; i--) {
+            if (!(first.matchesAnyDepth && texts[i].equals("**"))) {
+                first = new Segment(texts[i], first);
             }
         }
-        if (remaining.contains(List.<String>of())) {
-            return inclusive ? INCLUDE_ALL : null;
+        return first;
+    }
+
+    @Override
+    public @Nullable TokenFilter includeProperty(String name) {
+        Set<Segment> remaining = new LinkedHashSet<>();
+        for (Segment first : patterns) {
+            Segment segment = first;
+            if (first.matchesAnyDepth && first.next != null) {
+                remaining.add(first);
+                segment = first.next;
+            }
+            if (segment.pattern.matchesText(name)) {
+                if (segment.next == null) {
+                    return inclusive ? INCLUDE_ALL : null;
+                }
+                remaining.add(segment.next);
+            }
         }
         if (remaining.isEmpty()) {
             return inclusive ? null : INCLUDE_ALL;

@@ -204,6 +204,18 @@ class HttpServerTest {
                 .isEqualTo(expected);
     }
 
+    /** A cost that grows with the square of the number of segments would take minutes. */
+    @Test
+    void filtersManyPropertiesByRepeatedWildcardSegments() throws IOException {
+        startServer(Map.of());
+        String body = "{\"a\":[" + "{\"b\":1},".repeat(20_000) + "{\"c\":1}]}";
+
+        assertThat(connection
+                        .execute("POST /_echo?filter_path=" + "**.".repeat(1000) + "c", body)
+                        .getText())
+                .isEqualTo("{\"a\":[{\"c\":1}]}");
+    }
+
     @Test
     void refusesTheResponseOfAReadThatExceedsTheBudgetButNotOfAWrite() throws Exception {
         startServer(Map.of(

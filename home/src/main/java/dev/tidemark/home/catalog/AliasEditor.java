@@ -18,16 +18,12 @@ import java.util.stream.Collectors;
 /** Changes the aliases of a catalog. An alias names one index, and no index has an alias's name. */
 public final class AliasEditor {
     private static final int MAX_ALIASES_PER_INDEX = 32;
-    private static final int MAX_ACTION_COUNT = 1024;
 
     private AliasEditor() {}
 
     /** Returns the catalog at {@code seqNo}, or {@code catalog} itself if nothing changes. */
     public static Catalog applyActions(Catalog catalog, long seqNo, List<UpdateAliasesRequest.Action> actions) {
-        if (actions.size() > MAX_ACTION_COUNT) {
-            throw ApiException.illegalArgument(
-                    "the request has " + actions.size() + " alias actions; the maximum is " + MAX_ACTION_COUNT);
-        }
+        UpdateAliasesRequest.checkLimits(actions);
         Map<Long, Set<String>> aliasesByIndexId = new HashMap<>();
         Function<IndexMetadata, Set<String>> aliases =
                 index -> aliasesByIndexId.computeIfAbsent(index.id(), _ -> new TreeSet<>(index.aliases()));

@@ -135,8 +135,9 @@ public record SearchDefinition(
                     "[stored_fields] has more than " + MAX_STORED_PATTERN_COUNT + " patterns");
         }
         for (String pattern : storedFields) {
+            Wildcards.CompiledPattern compiled = Wildcards.compilePattern(pattern);
             for (FieldMapping field : schema.getFields()) {
-                if (field.isDeclaredStored() && Wildcards.matchesWildcard(pattern, field.getName())) {
+                if (field.isDeclaredStored() && compiled.matchesText(field.getName())) {
                     throw new IllegalArgumentException("[stored_fields] cannot return [" + field.getName()
                             + "]; use [_source] or [docvalue_fields]");
                 }
