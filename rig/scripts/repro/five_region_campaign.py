@@ -8,10 +8,15 @@ again, and bench rebuilds the listings once.
 The audit judges lag, from each acknowledgement. Bench counts from the time at which a write was scheduled, which
 includes its wait in a paused gateway, so its own limit is 60 s. With --control, the load runs without faults, and
 both have the limit of 3 s.
+
+The audit reads only its own index, so probes search the listings. Every region must answer them at least every 3 s, and
+no gateway without a fault may return a server error.
 """
 
 import argparse
 import collections
+import itertools
+import math
 import random
 import re
 import subprocess
@@ -19,18 +24,26 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterator
 
 from five_region_faults import Fault, FaultInjector
 from harness import CLI, Cluster, run_cli, run_reproduction, send_request, wait_until
-from library_support import get_health, is_running, require_condition, run_command, start_cluster_on_volumes
+from library_support import (
+    describe_response,
+    get_health,
+    is_running,
+    require_condition,
+    run_command,
+    start_cluster_on_volumes,
+)
 from partition_support import enter_network_namespace
 
 REGIONS = ["us-east", "us-west", "eu", "ap", "au"]
 NODES = [f"{region}-{number}" for region in REGIONS for number in (1, 2, 3)]
 MAX_LAG_SECONDS = 3
+MAX_WRITE_OUTAGE_SECONDS = 10
 RECOVERY_TIMEOUT_SECONDS = 120
 WARM_UP_SECONDS = 40
 MAX_FAULT_SECONDS = 20
@@ -66,6 +79,40 @@ class Campaign:
         self.stop_event = threading.Event()
         self.fault_labels: list[str] = []
         self.violations: list[str] = []
+        self.green_times = dict.fromkeys(NODES, 0.0)  # by node: when its last fault was over
+        self.answer_times: dict[str, list[float]] = {region: [] for region in REGIONS}
+        self.probe_stop_event = threading.Event()
+
+    def run_probes(self, region: str, gateway_index: int) -> None:
+        node, url = f"{region}-{gateway_index + 2}", self.cluster.get_url(region, gateway_index)
+        while not self.probe_stop_event.wait(0.2):
+            start_time = time.time()
+            response = send_request("GET", f"{url}/listings/_search?size=1", timeout=MAX_LAG_SECONDS)
+            if response.status == 200:
+                self.answer_times[region].append(time.time())
+            elif response.status != 429 and start_time > self.green_times[node]:
+                log_event(f"probe of {node}: {describe_response(response)}")
+                self.violations.append(f"{node} had no fault, and failed a search with status {response.status}")
+
+    @contextmanager
+    def probe_listings(self) -> Iterator[None]:
+        start_time = time.time()
+        with ThreadPoolExecutor(2 * len(REGIONS)) as executor:
+            futures = [executor.submit(self.run_probes, region, index) for region in REGIONS for index in (0, 1)]
+            try:
+                yield
+            finally:
+                end_time = time.time()
+                self.probe_stop_event.set()
+        for future in futures:
+            future.result()
+        for region, times in self.answer_times.items():
+            for previous_time, next_time in itertools.pairwise(sorted([start_time, *times, end_time])):
+                if next_time - previous_time > MAX_LAG_SECONDS:
+                    since = time.strftime("%T", time.gmtime(previous_time))
+                    self.violations.append(
+                        f"{region} answered no search for {next_time - previous_time:.1f} s from {since}"
+                    )
 
     def find_leader(self) -> str:
         return require_condition(wait_until(self.cluster.get_leader, 10), "a green home has a leader")
@@ -82,6 +129,8 @@ class Campaign:
             fault = Fault(kind, region, node, round(generator.uniform(2, MAX_FAULT_SECONDS), 1), direction)
             self.fault_labels += ["all", kind, *["leader"] * (node == leader)]
             log_event(f"start {fault}{' on the leader' * (node == leader)}")
+            if kind != "partition_link":
+                self.green_times[node] = math.inf
             self.injector.run_fault(fault)
             log_event(f"end {kind} {node}")
             self.wait_for_recovery(fault)
@@ -90,6 +139,7 @@ class Campaign:
         time.sleep(1)  # Health shows a restarted node only after its first report.
         if wait_until(lambda: is_green(self.cluster, fault.region), RECOVERY_TIMEOUT_SECONDS):
             log_event(f"green {fault.region}")
+            self.green_times[fault.node] = min(self.green_times[fault.node], time.time())
         else:
             self.violations.append(f"not green after {fault}: {get_health(self.cluster.get_url(fault.region))}")
             self.stop_event.set()
@@ -128,6 +178,13 @@ def check_audit_lag(report: str) -> list[str]:
     return [f"{lag} s of lag in {region} from {start}" for start, region, lag in rows if float(lag) >= MAX_LAG_SECONDS]
 
 
+def check_write_outages(report: str) -> list[str]:
+    outages = re.findall(r"^ *[\d.]+s .* ([\d.]+)s +\d+ +\d+ +\d+ *$", report, re.MULTILINE)
+    max_outage = max(map(float, outages))
+    log_event(f"max write outage: {max_outage} s")
+    return [f"no write was saved for {max_outage} s"] if max_outage > MAX_WRITE_OUTAGE_SECONDS else []
+
+
 def run_campaign() -> list[str]:
     arguments = parse_arguments()
     output_directory = arguments.output_directory or Path(tempfile.mkdtemp(prefix="tidemark-campaign-"))
@@ -162,15 +219,15 @@ def run_campaign() -> list[str]:
         processes["audit"] = start_tool(stack, output_directory, "audit", *audit_options)
         audit_log = output_directory / "audit.log"
         require_condition(wait_until(lambda: "recording index" in audit_log.read_text(), 60), "the audit starts")
-        if not arguments.control:
-            campaign.run_faults(arguments.duration)
+        with campaign.probe_listings():
+            (time.sleep if arguments.control else campaign.run_faults)(arguments.duration)
             log_event(f"faults: {dict(collections.Counter(campaign.fault_labels))}")
 
-        violations = campaign.violations
+        violations = list(dict.fromkeys(campaign.violations))
         for tool, process in processes.items():
             if process.wait() != 0:
                 violations.append(f"{tool} exited with {process.returncode}; see {output_directory}/{tool}.log")
-        violations += check_audit_lag(audit_log.read_text())
+        violations += check_audit_lag(audit_log.read_text()) + check_write_outages(audit_log.read_text())
         violations += [f"{node} has exited" for node in NODES if not is_running(cluster, node)]
         verification = send_request("POST", f"{cluster.get_url()}/listings/_verify", timeout=120)
         if verification.status != 200 or not verification.body["clean"]:

@@ -83,6 +83,7 @@ def run_script(name: str, is_failure_expected: bool, arguments: argparse.Namespa
     stem, *options = name.split()
     script_path = SCRIPT_DIRECTORY / f"{stem}.py"
     required_versions = RELEASE_PATTERN.findall(script_path.read_text())
+    environment |= {"TIDEMARK_FIRST_HOME": path for version, path in arguments.release if version == "0.1.0"}
     environment |= {
         "TIDEMARK_PREVIOUS_HOME": path for version, path in arguments.release if version in required_versions
     }
