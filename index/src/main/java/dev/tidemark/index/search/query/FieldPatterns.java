@@ -19,8 +19,9 @@ public final class FieldPatterns {
             return field == null ? List.of() : List.of(field);
         }
         addPattern(schema, pattern);
+        Wildcards.CompiledPattern compiled = Wildcards.compilePattern(pattern);
         return schema.getFields().stream()
-                .filter(field -> wildcardFilter.test(field) && Wildcards.matchesWildcard(pattern, field.getName()))
+                .filter(field -> wildcardFilter.test(field) && compiled.matchesText(field.getName()))
                 .toList();
     }
 

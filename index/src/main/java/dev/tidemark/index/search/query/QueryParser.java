@@ -310,9 +310,10 @@ public final class QueryParser {
         }
         fieldQueries.patterns.addPattern(schema, name.contains("*") ? name : name + ".*");
         BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
+        Wildcards.CompiledPattern pattern = Wildcards.compilePattern(name);
+        String objectPrefix = name + ".";
         for (FieldMapping field : schema.getFields()) {
-            if (Wildcards.matchesWildcard(name, field.getName())
-                    || field.getName().startsWith(name + ".")) {
+            if (pattern.matchesText(field.getName()) || field.getName().startsWith(objectPrefix)) {
                 disjunction.add(FieldQueries.createExistsQuery(field), Occur.SHOULD);
             }
         }
