@@ -21,7 +21,7 @@ final class StoredCluster {
     static final Path ARCHIVE_DIRECTORY = Path.of("src", "test", "resources");
 
     /** The archive of the formats that this build writes, numbered by the version of {@code node.owner}. */
-    static final String CURRENT_ARCHIVE = "stored-cluster-2.zip";
+    static final String CURRENT_ARCHIVE = "stored-cluster-0.3.0.zip";
 
     static final String BACKUP_DIRECTORY = "backup";
     static final String INDEX = "listings";

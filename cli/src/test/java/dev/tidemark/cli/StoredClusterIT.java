@@ -37,7 +37,13 @@ class StoredClusterIT {
     private static final long STORE_MEMORY_BYTES = 32 << 20;
 
     @ParameterizedTest
-    @ValueSource(strings = {"stored-cluster.zip", "stored-cluster-0.2.0.zip", StoredCluster.CURRENT_ARCHIVE})
+    @ValueSource(
+            strings = {
+                "stored-cluster.zip",
+                "stored-cluster-2.zip",
+                "stored-cluster-0.2.0.zip",
+                StoredCluster.CURRENT_ARCHIVE
+            })
     void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
         Path directory = TestCluster.createEmptyDirectory("stored");
         try (FileSystem archive = FileSystems.newFileSystem(StoredCluster.ARCHIVE_DIRECTORY.resolve(archiveName))) {
