@@ -312,7 +312,7 @@ public final class CommitCopy {
         return previous.state().isExact() ? FOLLOWING_POLL_INTERVAL : PREFETCH_POLL_INTERVAL;
     }
 
-    /** A peer suspends background work while its searches queue, so a timeout must not discard gigabytes. */
+    /** A peer throttles background work while its searches queue, so a timeout must not discard gigabytes. */
     private void handleChunkFailure(Commit commit, CommitFile file, Throwable failure) {
         if (environment.serving().getAsBoolean()) {
             abortCopy(failure);

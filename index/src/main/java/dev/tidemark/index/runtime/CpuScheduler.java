@@ -46,6 +46,15 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
 
     private static final double BACKGROUND_SHARE = 1.0 / 8;
 
+    /** The share of background work while it falls behind the live stream. A generation that stays behind never serves. */
+    private static final double LAGGING_BACKGROUND_SHARE = 1.0 / 2;
+
+    /** A live step that takes longer than two ticks falls behind. */
+    private static final long LAGGING_STEP_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** One thread applies the records of a shard, and may need most of a core. Other yielding tasks wait at least as long as they run. */
+    private static final double MIN_LAGGING_WAIT_RATIO = 1.0 / 8;
+
     /** A longer wait, such as a pause of the process, does not lengthen the next quantum further. */
     private static final long MAX_QUANTUM_NANOS = 20 * QUANTUM_NANOS;
 
@@ -101,7 +110,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 createFixedPool("index-apply-", APPLY_THREADS_PER_CORE * coreCount),
                 createFixedPool("index-backfill-", coreCount),
                 createFixedPool("index-storage-", STORAGE_THREAD_COUNT));
-        // A shard that starts to serve must not find its next task queued behind suspended ones.
+        // A shard that starts to serve must not find its next task queued behind throttled ones.
         Executor unboundedPool = createCachedPool("index-background-");
         backgroundPools =
                 new IndexExecutors(unboundedPool, createFixedPool("index-rebuild-", coreCount), unboundedPool);
@@ -237,7 +246,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         double suspendedSeconds = readQueue.getDelayedSeconds();
         if (!backgroundShards.isEmpty()) {
             LOG.info(
-                    "Background work has used {}% of a core, and queued searches have suspended it for {}% of the time",
+                    "Background work has used {}% of a core, and queued searches have held it to its minimum share for {}% of the time",
                     Math.round(100 * (cpuSeconds - loggedCpuSeconds) / LOG_INTERVAL.toSeconds()),
                     Math.round(100 * (suspendedSeconds - loggedSuspendedSeconds) / LOG_INTERVAL.toSeconds()));
         }
@@ -277,6 +286,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     @SuppressWarnings("ThreadPriorityCheck")
     private final class RunningTask implements AutoCloseable {
         private final Thread thread = Thread.currentThread();
+        private final long createdNanos = System.nanoTime();
         private final TaskKind kind;
         private final Supplier<WorkClass> classifier;
         private volatile WorkClass workClass;
@@ -301,10 +311,6 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 recordCpuTime();
             }
             workClass = classifier.get();
-            while (workClass == WorkClass.BACKGROUND && readQueue.isDelayed()) {
-                LockSupport.parkNanos(MAX_QUANTUM_NANOS);
-                workClass = classifier.get();
-            }
             if (workClass == WorkClass.SEARCH && pendingStepCount.get() > 0) {
                 Thread.yield();
             }
@@ -320,10 +326,13 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         }
 
         /**
-         * Sleeps if tasks of a higher priority need every core of this node. Otherwise it yields to whatever the kernel
-         * has queued on this core. Returns the quantum that keeps the task's class at its minimum share.
+         * Sleeps if tasks of a higher priority need every core of this node, as delayed searches do against background work.
+         * Otherwise it yields to whatever the kernel has queued on this core. Returns the quantum that keeps the task's class at its minimum share.
          */
         private long awaitQuantum() {
+            long startNanos = System.nanoTime();
+            boolean background = workClass == WorkClass.BACKGROUND;
+            boolean lagging = false;
             boolean hasLiveStep = false;
             int precedingCount = 0;
             int sameClassCount = 0;
@@ -336,16 +345,20 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 boolean competing = order == 0 && (runnable || task.waiting);
                 sameClassCount += competing ? 1 : 0;
                 hasLiveStep |= competing && task.kind == TaskKind.LIVE_STEP;
+                // A step that waits for a flush or for the writer's lock counts too, so the whole class gets the share.
+                lagging |= background
+                        && order == 0
+                        && task.kind == TaskKind.LIVE_STEP
+                        && startNanos - task.createdNanos > LAGGING_STEP_NANOS;
             }
             if (kind == TaskKind.LARGE_MERGE && hasLiveStep) {
                 // A busy node has too little CPU for both, and the cutover needs only the live stream.
                 LockSupport.parkNanos(MAX_QUANTUM_NANOS);
                 return QUANTUM_NANOS;
             }
-            double classCores = coreCount * (workClass == WorkClass.BACKGROUND ? BACKGROUND_SHARE : MAINTENANCE_SHARE);
-            double waitRatio = Math.max(1, sameClassCount / classCores - 1);
-            long startNanos = System.nanoTime();
-            if (precedingCount >= coreCount) {
+            double share = lagging ? LAGGING_BACKGROUND_SHARE : background ? BACKGROUND_SHARE : MAINTENANCE_SHARE;
+            double waitRatio = Math.max(lagging ? MIN_LAGGING_WAIT_RATIO : 1, sameClassCount / (coreCount * share) - 1);
+            if (precedingCount >= coreCount || (background && readQueue.isDelayed())) {
                 waiting = true;
                 LockSupport.parkNanos((long) (waitRatio * QUANTUM_NANOS));
                 waiting = false;

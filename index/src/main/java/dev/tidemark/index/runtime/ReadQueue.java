@@ -31,7 +31,7 @@ public final class ReadQueue {
     /** A further worker starts for this many queued reads. More than that for all workers is a backlog. */
     private static final int QUEUED_TASKS_PER_WORKER = 8;
 
-    /** The queueing delay from which background work is suspended. */
+    /** The queueing delay from which background work gets only its minimum share. */
     private static final long SUSPENSION_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
     /** The queueing delay at which a read is shed, once half of it has lasted for {@link #OVERLOAD_NANOS}. */

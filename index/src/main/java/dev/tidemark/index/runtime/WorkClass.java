@@ -10,7 +10,7 @@ public enum WorkClass {
     STORAGE,
     /** The large merges and the backfills of a serving generation. They yield, down to a minimum share. */
     MAINTENANCE,
-    /** All work for a generation that does not serve. It has no minimum share while searches are delayed. */
+    /** All work for a generation that does not serve. It yields likewise, and also to delayed searches. */
     BACKGROUND;
 
     boolean isYielding() {

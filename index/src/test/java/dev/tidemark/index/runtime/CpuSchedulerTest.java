@@ -1,7 +1,6 @@
 package dev.tidemark.index.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.catalog.ShardId;
@@ -15,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,21 +55,26 @@ class CpuSchedulerTest {
     }
 
     @Test
-    void delayedSearchesSuspendOnlyAGenerationThatDoesNotServe() {
-        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).live());
-        BusyTask scan = startBusyTask(scheduler.getScanExecutor());
-        BusyTask catchUp = startBusyTask(scheduler.getExecutors(SERVING).bulk());
-        scheduler.getReadQueue().submitRead(false, readsReleased::join);
-        scheduler.getReadQueue().submitRead(false, readsReleased::join);
-        await().during(Duration.ofMillis(300)).until(() -> !building.pollProgress() && !scan.pollProgress());
-        catchUp.pollProgress();
-        waitUntil(catchUp::pollProgress);
+    void delayedSearchesThrottleOnlyAGenerationThatDoesNotServe() {
+        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+        delaySearches();
+        waitUntil(building::isSleeping);
+        assertThat(measureBackgroundShare()).isLessThan(0.25);
 
         scheduler.setBackgroundShards(Set.of());
-        waitUntil(building::pollProgress);
-        assertThat(scan.pollProgress()).isFalse();
+        assertStopsSleeping(building);
+    }
+
+    @Test
+    void delayedSearchesThrottleTheScanOfARebuild() {
+        BusyTask scan = startBusyTask(scheduler.getScanExecutor());
+        delaySearches();
+        waitUntil(scan::isSleeping);
+        assertThat(measureBackgroundShare()).isLessThan(0.25);
+
         readsReleased.complete(true);
-        waitUntil(scan::pollProgress);
+        waitUntil(() -> !scheduler.getReadQueue().isDelayed());
+        assertStopsSleeping(scan);
     }
 
     @Test
@@ -111,18 +114,27 @@ class CpuSchedulerTest {
         }
     }
 
-    /** An expected failure. Once a rebuild keeps a share under a search overload, keep only the inner wait. */
-    @Test
-    void rebuildIsExpectedToMakeNoProgressWhileSearchesQueue() {
-        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+    private void delaySearches() {
         scheduler.getReadQueue().submitRead(false, readsReleased::join);
         scheduler.getReadQueue().submitRead(false, readsReleased::join);
         waitUntil(scheduler.getReadQueue()::isDelayed);
-        await().atMost(Duration.ofSeconds(30)).during(Duration.ofMillis(300)).until(() -> !building.pollProgress());
+    }
 
-        assertThatThrownBy(() -> await().atMost(Duration.ofSeconds(1))
-                        .until(() -> building.iterationCount().get() > 100_000))
-                .isInstanceOf(ConditionTimeoutException.class);
+    /** Returns the share of a core with which background work gets its next 0.1 s of CPU. */
+    private double measureBackgroundShare() {
+        long startNanos = System.nanoTime();
+        double startSeconds = getCpuSeconds("background");
+        waitUntil(() -> getCpuSeconds("background") > startSeconds + 0.1);
+        return (getCpuSeconds("background") - startSeconds) * 1e9 / (double) (System.nanoTime() - startNanos);
+    }
+
+    /** The first wait outlasts a sleep that was decided earlier. */
+    private static void assertStopsSleeping(BusyTask task) {
+        task.pollProgress();
+        waitUntil(task::pollProgress);
+        while (task.iterationCount().get() < 100_000) {
+            assertThat(task.isSleeping()).isFalse();
+        }
     }
 
     private double getCpuSeconds(String workClass) {
