@@ -20,4 +20,6 @@ fields, and its rollback then gets 409. A value that only a widened type can hol
 **Rejected or tried in vain:** Acknowledging only after every region has switched: one outage would block all mapping
 changes.
 
-**Still open:** the script `rebuild_new_field_after_home_restart` shows what remains, and is expected to fail.
+**After a restart of home** the bug returned, because the feature versions of bug 133 were only in memory. Log nodes now store them in
+`node.features`, and pass them to each other, so a replaced log node knows them too. Tests: `TopologyGossipTest`, and the script
+`rebuild_new_field_after_home_restart`. This costs one small file and one component of a message. Keeping them in the catalog would have changed four formats.

@@ -13,7 +13,6 @@ announced it. A node repeats its gossip each second with a log node that it has 
 **Tests:** `RebuildTest.acceptsANewFieldOfAStrictMappingOnceARegionServesIt`; the scripts
 `upgrade_strict_field_unindexes_document` and `rebuild_put_mapping`.
 
-**Cost:** One more component in two messages. The versions are only in memory: if the leader's process has started since an
-index node was last reachable, bug 103 returns until that node does, or is drained.
+**Cost:** One more component in two messages. The versions were at first only in memory; see bug 103.
 
 **Rejected or tried in vain:** Refusing mixed builds: every upgrade would need a full restart.

@@ -89,6 +89,35 @@ class TopologyGossipTest {
     }
 
     @Test
+    void logNodesKnowTheFeatureVersionOfANodeThatIsDownSinceBeforeTheirStart() {
+        Topology topology = new Topology(
+                "us",
+                Stream.of("a", "b", "c")
+                        .map(name -> new NodeSpec(
+                                name,
+                                "us",
+                                List.of(name.equals("b") ? Role.INDEX : Role.LOG),
+                                "localhost",
+                                0,
+                                0,
+                                0,
+                                Map.of()))
+                        .toList());
+        assertThat(startNode("a", topology, disk).hasFeatureVersion(Role.INDEX, 1))
+                .isFalse();
+        startNode("b", topology, new SimulatedDisk());
+        simulation.runFor(Duration.ofSeconds(3));
+        network.getProcess("a").kill();
+        network.getProcess("b").kill();
+
+        assertThat(startNode("a", topology, disk).hasFeatureVersion(Role.INDEX, 1))
+                .isTrue();
+        Membership added = startNode("c", topology, new SimulatedDisk());
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(added.hasFeatureVersion(Role.INDEX, 1)).isTrue();
+    }
+
+    @Test
     void refusesToStartAtAnotherAddressThanTheStoredOne() {
         startNode("a", CONFIGURED, disk).observeCatalog(createCatalog(9, 1, CONFIGURED));
         simulation.runFor(Duration.ofSeconds(3));

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +40,12 @@ public final class TopologyGossip {
         }
     }
 
-    /** {@code snapshot} is present if it is newer than the requester's. */
-    record TopologyResponse(long knownSeqNo, @Nullable Snapshot snapshot, int featureVersion) {}
+    /** {@code snapshot} is present if it is newer than the requester's, and {@code knownFeatureVersions} between log nodes. */
+    record TopologyResponse(
+            long knownSeqNo,
+            @Nullable Snapshot snapshot,
+            int featureVersion,
+            @Nullable Map<String, Integer> knownFeatureVersions) {}
 
     record TopologyUpdate(Snapshot snapshot) implements Message {}
 
@@ -100,7 +105,12 @@ public final class TopologyGossip {
             context.membership().observeFeatureVersion(sender.node(), request.featureVersion());
             Snapshot own = context.membership().getSnapshot();
             return CompletableFuture.completedFuture(new TopologyResponse(
-                    own.seqNo(), own.seqNo() > request.knownSeqNo() ? own : null, Membership.FEATURE_VERSION));
+                    own.seqNo(),
+                    own.seqNo() > request.knownSeqNo() ? own : null,
+                    Membership.FEATURE_VERSION,
+                    sender.role() == Role.LOG && context.node().hasRole(Role.LOG)
+                            ? context.membership().getFeatureVersions()
+                            : null));
         });
         context.endpoint()
                 .onMessage(
@@ -109,6 +119,10 @@ public final class TopologyGossip {
                         (_, update) -> context.membership().offerSnapshot(update.snapshot()));
         context.loop().execute(() -> gossip.listPeers().forEach(gossip::exchangeTopology));
         context.loop().schedulePeriodically(INTERVAL, gossip::runRound);
+        if (context.node().hasRole(Role.LOG)) {
+            context.loop()
+                    .schedulePeriodically(INTERVAL, new FeatureVersionStore(disk, context.membership())::storeVersions);
+        }
     }
 
     public static Role getGossipRole(NodeSpec node) {
@@ -180,6 +194,7 @@ public final class TopologyGossip {
                     }
                     reachedPeers.add(peer.name());
                     membership.observeFeatureVersion(peer.name(), response.featureVersion());
+                    Optional.ofNullable(response.knownFeatureVersions()).ifPresent(membership::offerFeatureVersions);
                     if (response.snapshot() != null) {
                         membership.offerSnapshot(response.snapshot());
                     } else if (response.knownSeqNo() < own.seqNo()) {

@@ -4,6 +4,7 @@ import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,6 +18,9 @@ public final class Membership {
     public record Snapshot(long seqNo, History history, Topology topology) {}
 
     private final Map<String, Integer> featureVersionsByNode = new ConcurrentHashMap<>();
+    /** Announced to an earlier process or to another log node. They count for a node that this process has not reached. */
+    private final Map<String, Integer> indirectVersionsByNode = new ConcurrentHashMap<>();
+
     private final Predicate<Topology> acceptable;
     private volatile Snapshot snapshot;
     /** That of {@code snapshot}, with the log nodes of a restored home if one is known. */
@@ -56,12 +60,27 @@ public final class Membership {
         featureVersionsByNode.put(node, version);
     }
 
-    /** Returns whether every node with {@code role} that is not drained has announced at least {@code version} to this process. */
+    public void offerFeatureVersions(Map<String, Integer> versionsByNode) {
+        versionsByNode.forEach((node, version) -> indirectVersionsByNode.merge(node, version, Math::max));
+    }
+
+    /** Returns the known feature version of each current node, by name. */
+    public Map<String, Integer> getFeatureVersions() {
+        Map<String, Integer> versionsByNode = new TreeMap<>();
+        getTopology().nodes().forEach(node -> versionsByNode.put(node.name(), getFeatureVersion(node.name())));
+        return versionsByNode;
+    }
+
+    private int getFeatureVersion(String node) {
+        return featureVersionsByNode.getOrDefault(node, indirectVersionsByNode.getOrDefault(node, 0));
+    }
+
+    /** Returns whether every node with {@code role} that is not drained has announced at least {@code version}. */
     public boolean hasFeatureVersion(Role role, int version) {
         Topology current = getTopology();
         return current.nodes().stream()
                 .filter(node -> node.hasRole(role) && current.getState(node.name()) != NodeState.DRAINED)
-                .allMatch(node -> featureVersionsByNode.getOrDefault(node.name(), 0) >= version);
+                .allMatch(node -> getFeatureVersion(node.name()) >= version);
     }
 
     /** Passes each newer catalog that a local role uses to {@code listener}, which must not block. */
