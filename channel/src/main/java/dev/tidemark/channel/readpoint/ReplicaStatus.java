@@ -2,6 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import java.util.ArrayList;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param exactFromSeqNo the position of its first exact commit after its latest backfill, or 0
  * @param documentsDone the documents that the current backfill has copied; otherwise the live document count
  * @param documentsTotal the estimated total of {@code documentsDone}
- * @param unindexedDocumentError names a stored document that this generation's mapping rejects
+ * @param unindexedDocumentError names a stored document that this generation's mapping rejects, or the cause of {@link #isOutOfSpace}.
+ *     A leader of release 0.2.0 fails the rebuild for either.
  */
 @JsonFormat(shape = Shape.ARRAY)
 public record ReplicaStatus(
@@ -33,6 +35,8 @@ public record ReplicaStatus(
         long documentsTotal,
         @Nullable String unindexedDocumentError) {
 
+    private static final String OUT_OF_SPACE_PREFIX = "too little disk space on node ";
+
     /** What the replica is doing. */
     public enum State {
         /** Opening its commit, or exact and applying the stream. */
@@ -41,6 +45,17 @@ public record ReplicaStatus(
         BACKFILLING,
         /** Unusable until it has been restored. */
         FAILED
+    }
+
+    public static ReplicaStatus createOutOfSpace(ShardId shard, String node) {
+        String error = OUT_OF_SPACE_PREFIX + "[" + node + "] for shard " + shard.shardNumber();
+        return new ReplicaStatus(shard, State.FAILED, List.of(), 0, 0, 0, 0, 0, error);
+    }
+
+    /** Returns whether the node has deleted this replica, which does not serve, and restores it only once more space is free. */
+    @JsonIgnore
+    public boolean isOutOfSpace() {
+        return unindexedDocumentError != null && unindexedDocumentError.startsWith(OUT_OF_SPACE_PREFIX);
     }
 
     /** Returns this status with only the oldest tick, the newest, and {@code point} if it is held. */

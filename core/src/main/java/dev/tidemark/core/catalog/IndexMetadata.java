@@ -64,6 +64,22 @@ public record IndexMetadata(
         return number == null ? getTargetGeneration() : findGeneration(number).orElseThrow();
     }
 
+    /**
+     * Returns the generation to which {@code region} switches next: the target, unless the region has missed a rollback or a cutover,
+     * and is not released for the rebuild after it. It then completes the missed switch first.
+     */
+    public Generation getNextGeneration(String region) {
+        int activeNumber = getActiveGeneration(region).number();
+        return Optional.ofNullable(rebuild)
+                .filter(latest ->
+                        !latest.allowsCutover(region) && !latest.heldRegions().contains(region))
+                .map(Rebuild::fallback)
+                .flatMap(fallback -> findGeneration(fallback.generationNumber()))
+                .filter(fallback -> fallback.number() != activeNumber
+                        && activeNumber != getTargetGeneration().number())
+                .orElseGet(this::getTargetGeneration);
+    }
+
     /** Returns the newest generation that answers in any region. */
     public Generation getNewestActiveGeneration() {
         return generations.reversed().stream()
@@ -94,7 +110,7 @@ public record IndexMetadata(
         Generation active = getActiveGeneration(region);
         Generation other = active.number() == getTargetGeneration().number()
                 ? findRetainedGeneration().orElse(null)
-                : getTargetGeneration();
+                : getNextGeneration(region);
         return other == null ? List.of(active) : List.of(active, other);
     }
 

@@ -130,15 +130,18 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         return putRebuild(index, index.generations(), index.activeGenerations(), allowed);
     }
 
-    /** Switches {@code region} to the target generation, unless the rebuild waits for an operator. */
+    /** Switches {@code region} to its next generation, unless that waits for an operator. */
     public Catalog cutOverRegion(IndexMetadata index, String region) {
         Rebuild rebuild = index.rebuild();
+        int nextNumber = index.getNextGeneration(region).number();
         // After an abort, a region that was cut off may still have to build the generation that the others serve.
-        if (rebuild == null || !rebuild.allowsCutover(region)) {
+        if (rebuild == null
+                || (!rebuild.allowsCutover(region)
+                        && nextNumber == index.getTargetGeneration().number())) {
             return catalog;
         }
         Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
-        activeGenerations.put(region, index.getTargetGeneration().number());
+        activeGenerations.put(region, nextNumber);
         return putRebuild(index, index.generations(), activeGenerations, rebuild);
     }
 

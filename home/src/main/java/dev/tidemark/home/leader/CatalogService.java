@@ -180,7 +180,13 @@ final class CatalogService {
                                 + HomeSettings.MAX_REPLICAS_PER_NODE.key() + "] of " + maxReplicaCount);
                     }
                 });
-        int byteCount = countBytes(catalog);
+        // Only the target generations count, or an index with over half of the limit could not be rebuilt.
+        int byteCount = countBytes(catalog)
+                - catalog.indexes().stream()
+                        .flatMap(
+                                index -> index.generations().reversed().stream().skip(1))
+                        .mapToInt(CatalogService::countBytes)
+                        .sum();
         if (byteCount > IndexDefinitions.MAX_CATALOG_BYTES) {
             throw ApiException.illegalArgument("the definitions of all indexes would have " + byteCount
                     + " bytes, over the limit of " + IndexDefinitions.MAX_CATALOG_BYTES);
@@ -188,7 +194,7 @@ final class CatalogService {
         return catalog;
     }
 
-    private static int countBytes(Catalog catalog) {
-        return Json.BINARY_MAPPER.writeValueAsBytes(catalog).length;
+    private static int countBytes(Record value) {
+        return Json.BINARY_MAPPER.writeValueAsBytes(value).length;
     }
 }

@@ -53,7 +53,7 @@ final class CutoverCondition {
             Map<ShardId, Map<String, ReplicaStatus>> replicas,
             Predicate<ReplicaStatus> isCurrent,
             long nowNanos) {
-        Generation target = index.getTargetGeneration();
+        Generation target = index.getNextGeneration(status.region());
         List<ReplicaId> awaitedReplicas = new ArrayList<>();
         boolean usable = true;
         boolean hasMajorities = true;

@@ -21,19 +21,24 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the regions' progress on target generations, and derives cutovers and failures. Confined to the loop. */
 final class RebuildMonitor {
     /** A replica is current if it holds a tick that covers every record older than this. */
     private static final Duration MAX_CURRENT_BACKLOG_AGE = Duration.ofSeconds(2);
 
+    private static final int MAX_NAMED_REPLICA_COUNT = 8;
+
     private record BuildId(long indexId, int generation, long rollbackSeqNo, String region) {
         static BuildId ofTarget(IndexMetadata index, String region) {
             long rollbackSeqNo = index.rebuild() == null ? 0 : index.rebuild().rollbackSeqNo();
-            return new BuildId(index.id(), index.getTargetGeneration().number(), rollbackSeqNo, region);
+            return new BuildId(index.id(), index.getNextGeneration(region).number(), rollbackSeqNo, region);
         }
     }
 
@@ -47,6 +52,10 @@ final class RebuildMonitor {
         final CutoverCondition condition = new CutoverCondition();
         boolean ready;
         boolean observed;
+
+        /** Why the region cannot go on. It shows only in a rebuild that can no longer fail as a whole. */
+        @Nullable
+        String spaceError;
     }
 
     /** By index id: since when every reachable region has served the target. A new leader starts again. */
@@ -74,7 +83,7 @@ final class RebuildMonitor {
                 continue;
             }
             Map<ShardId, Map<String, ReplicaStatus>> replicas =
-                    collectReplicas(status, index, index.getTargetGeneration());
+                    collectReplicas(status, index, index.getNextGeneration(status.region()));
             Build build = builds.computeIfAbsent(BuildId.ofTarget(index, status.region()), _ -> new Build());
             boolean building = CatalogEditor.listBuildingRegions(index).contains(status.region());
             if (building || !build.observed) {
@@ -84,7 +93,12 @@ final class RebuildMonitor {
                 continue;
             }
             updateReadiness(build, index, status, replicas);
+            Optional<String> spaceError =
+                    findSpaceError(index.getNextGeneration(status.region()), status.region(), replicas);
+            build.spaceError = spaceError.orElse(null);
             Catalog next = findDocumentError(replicas)
+                    .or(() -> spaceError)
+                    .filter(_ -> buildsTarget(index, status.region()))
                     .map(error -> editor.failRebuild(index, error))
                     .orElse(catalog);
             if (next.seqNo() == catalog.seqNo() && build.ready) {
@@ -95,6 +109,11 @@ final class RebuildMonitor {
             }
         }
         return releaseExpiredGeneration(editor);
+    }
+
+    private static boolean buildsTarget(IndexMetadata index, String region) {
+        return index.getNextGeneration(region).number()
+                == index.getTargetGeneration().number();
     }
 
     private Catalog releaseExpiredGeneration(CatalogEditor editor) {
@@ -154,6 +173,13 @@ final class RebuildMonitor {
                         case ABORTED -> new RegionProgress(State.ABORTED, 0, 0, null);
                     });
         }
+        for (String region : progress.keySet()) {
+            if (rebuild.state() == Rebuild.State.STARTED && progress.get(region).state() == State.FAILED) {
+                String error = Objects.requireNonNull(builds.get(BuildId.ofTarget(index, region))).spaceError
+                        + ". Region [" + region + "] continues once more space is free";
+                return new RebuildStatus(rebuild.generation(), State.FAILED, error, progress);
+            }
+        }
         State state = progress.values().stream()
                 .map(RegionProgress::state)
                 .min(Comparator.naturalOrder())
@@ -169,7 +195,7 @@ final class RebuildMonitor {
         Generation target = index.getTargetGeneration();
         Build build = builds.getOrDefault(BuildId.ofTarget(index, region), new Build());
         boolean switched = index.getActiveGeneration(region).number() == target.number();
-        if (switched || build.ready) {
+        if (switched || (build.ready && buildsTarget(index, region))) {
             // The region is active only once its own read point has passed the cutover.
             boolean active = switched
                     && regions.findNewestStatus(region)
@@ -178,6 +204,9 @@ final class RebuildMonitor {
                             .isPresent();
             return new RegionProgress(
                     active ? State.ACTIVE : State.READY, build.documentsDone, build.documentsDone, 0L);
+        }
+        if (build.spaceError != null) {
+            return new RegionProgress(State.FAILED, build.documentsDone, build.documentsTotal, null);
         }
         long copiedCount = build.documentsDone - build.firstDocumentsDone;
         double elapsedMs = (loop.getNanoTime() - build.firstProgressNanos) / 1e6;
@@ -238,8 +267,28 @@ final class RebuildMonitor {
     private static Optional<String> findDocumentError(Map<ShardId, Map<String, ReplicaStatus>> replicas) {
         return replicas.values().stream()
                 .flatMap(copies -> copies.values().stream())
+                .filter(replica -> !replica.isOutOfSpace())
                 .flatMap(replica -> Optional.ofNullable(replica.unindexedDocumentError()).stream())
                 .min(Comparator.naturalOrder());
+    }
+
+    /** Finds a shard for which none of its nodes has space. With one replica, the region can switch, which frees space for the others. */
+    private static Optional<String> findSpaceError(
+            Generation generation, String region, Map<ShardId, Map<String, ReplicaStatus>> replicas) {
+        return replicas.entrySet().stream()
+                .flatMap(entry -> {
+                    List<ReplicaStatus> copies =
+                            generation.listReplicaNodes(region, entry.getKey().shardNumber()).stream()
+                                    .map(entry.getValue()::get)
+                                    .toList();
+                    return copies.stream().allMatch(copy -> copy != null && copy.isOutOfSpace())
+                            ? copies.stream()
+                            : Stream.empty();
+                })
+                .map(ReplicaStatus::unindexedDocumentError)
+                .sorted()
+                .limit(MAX_NAMED_REPLICA_COUNT)
+                .reduce((first, second) -> first + "; " + second);
     }
 
     /** Returns the reported replicas of {@code generation}, by shard and node. */

@@ -197,6 +197,33 @@ class RebuildTest {
     }
 
     @Test
+    void failsOnceNoNodeOfAShardHasSpace() {
+        beginRebuild("{}");
+        reportRegion("eu", (shard, copy) -> copy == 0 ? ReplicaStatus.createOutOfSpace(shard, "eu-1") : null);
+        assertThat(getStatus().state()).isEqualTo(State.BUILDING);
+
+        reportRegion("eu", (shard, copy) -> ReplicaStatus.createOutOfSpace(shard, "eu-" + (copy + 1)));
+
+        assertThat(getStatus().state()).isEqualTo(State.FAILED);
+        assertThat(getStatus().error()).contains("disk space", "[eu-1]", "[eu-2]");
+        assertThat(getIndex().generations()).hasSize(1);
+    }
+
+    @Test
+    void namesARegionWithoutSpaceAfterAnotherHasSwitched() {
+        beginRebuild("{}");
+        List.of("us", "us").forEach(this::reportReady);
+
+        reportRegion("eu", (shard, _) -> ReplicaStatus.createOutOfSpace(shard, "eu-1"));
+        assertThat(getStatus().state()).isEqualTo(State.FAILED);
+        assertThat(getStatus().regions().get("us").state()).isEqualTo(State.ACTIVE);
+        assertThat(getStatus().error()).contains("[eu-1]", "Region [eu] continues");
+
+        List.of("eu", "eu").forEach(this::reportReady);
+        assertThat(getStatus().state()).isEqualTo(State.ACTIVE);
+    }
+
+    @Test
     void failsOnStoredDocumentAndNeverReusesGenerationNumber() {
         beginRebuild("{'mappings':{'properties':{'price':{'type':'long'}}}}");
         assertThat(home.write(createIndexWrite("a", "{'price':'low'}"))
@@ -377,6 +404,39 @@ class RebuildTest {
         assertThat(getStatus().generation()).isEqualTo(3);
         assertThat(getStatus().state()).isEqualTo(RebuildStatus.State.ACTIVE);
         assertThat(beginRebuild("{}").number()).isEqualTo(4);
+    }
+
+    @Test
+    void completesAMissedRollbackWhileALaterRebuildWaitsForItsRelease() {
+        beginRebuild("{'cutover':'manual'}");
+        home.call(new AllowCutoverRequest(INDEX_NAME, "eu"));
+        reportReady("eu");
+        home.call(new RollBackRebuildRequest(INDEX_NAME));
+        home.simulation.runFor(Duration.ofSeconds(5));
+        beginRebuild("{'cutover':'manual'}");
+        assertThat(getIndex().listHeldGenerations("eu"))
+                .extracting(Generation::number)
+                .containsExactly(2, 1);
+
+        reportGeneration("eu", getIndex().findGeneration(1).orElseThrow(), (shard, _) -> createCurrentReplica(shard));
+        reportReady("eu");
+
+        assertThat(getIndex().listHeldGenerations("eu"))
+                .extracting(Generation::publicNumber)
+                .containsExactly(3, 4);
+    }
+
+    @Test
+    void rebuildsEveryDefinitionThatCanBeCreated() {
+        String definition = "{'mappings':{'_meta':{'padding':'" + "x".repeat(3 << 20) + "'}}}";
+        home.createIndex("large", definition);
+        assertFailure(new CreateIndexRequest("other", encodeJson(definition)), 400);
+
+        assertThat(home.call(new BeginRebuildRequest("large", encodeJson("{}")))
+                        .catalog()
+                        .getIndex("large")
+                        .generations())
+                .hasSize(2);
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.apache.lucene.index.MergePolicy;
 
 /**
  * Divides the free disk space of an index node. As it shrinks, work gives way in this order:
@@ -97,10 +98,16 @@ final class DiskBudget {
     /**
      * Waits until a merge of {@code byteCount} fits or is {@code aborted}. A merge keeps its inputs until it ends, and
      * shards of one size tend to merge at the same time. {@code background} is true while its generation does not serve.
+     *
+     * @throws MergePolicy.MergeAbortedException if the merge does not fit, and no running one can free space
      */
     synchronized Reservation reserveBytes(long byteCount, BooleanSupplier background, BooleanSupplier aborted)
             throws IOException {
         while (!aborted.getAsBoolean() && !canStartMerge(byteCount, background.getAsBoolean())) {
+            if (servingMerges.reservedBytes == 0
+                    && (!background.getAsBoolean() || backgroundMerges.reservedBytes == 0)) {
+                throw new MergePolicy.MergeAbortedException("a merge of " + byteCount + " bytes does not fit the disk");
+            }
             try {
                 wait(POLL_INTERVAL_MILLIS);
             } catch (InterruptedException _) {
@@ -122,7 +129,7 @@ final class DiskBudget {
         return Math.min(MAX_RESERVE_BYTES, totalBytes.getAsLong() / 10);
     }
 
-    /** A serving merge never waits for a background one, which may be suspended for as long as searches queue. */
+    /** A serving merge never waits for a background one, which may be throttled for as long as searches queue. */
     private boolean canStartMerge(long byteCount, boolean background) {
         long free = freeBytes.getAsLong();
         long requiredBytes = byteCount + (background ? backgroundMerges.reservedBytes : 0);

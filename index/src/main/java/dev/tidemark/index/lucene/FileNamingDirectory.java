@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.core.runtime.FileDisk;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,6 +26,13 @@ final class FileNamingDirectory extends MMapDirectory {
 
     FileNamingDirectory(Path path) throws IOException {
         super(path, NoLockFactory.INSTANCE);
+    }
+
+    /** Lucene's implementation ignores a failure, after which a commit would count as durable. */
+    @Override
+    public void syncMetaData() throws IOException {
+        ensureOpen();
+        FileDisk.syncDirectory(directory);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.index.runtime.IndexMetrics;
@@ -88,14 +89,14 @@ public final class LuceneNodeStorage implements NodeStorage {
         // Unlike a FileStore, this reports 0 on an error, which must not end a merge that the writer has registered.
         diskBudget = new DiskBudget(
                 Runtime.getRuntime().availableProcessors(),
-                () -> path.toFile().getUsableSpace(),
+                this::measureFreeBytes,
                 () -> path.toFile().getTotalSpace());
     }
 
     @Override
     public List<ShardId> listShards() throws IOException {
         Files.createDirectories(path);
-        IOUtils.fsync(path.resolve(".."), true);
+        FileDisk.syncDirectory(path.resolve(".."));
         try (Stream<Path> children = Files.list(path)) {
             return children.map(child ->
                             SHARD_DIRECTORY_NAME.matcher(child.getFileName().toString()))
@@ -126,6 +127,11 @@ public final class LuceneNodeStorage implements NodeStorage {
     @Override
     public DiskPressure measureDiskPressure(DiskPressure previous) {
         return diskBudget.measurePressure(previous);
+    }
+
+    @Override
+    public long measureFreeBytes() {
+        return path.toFile().getUsableSpace();
     }
 
     /** Returns a new snapshot with the documents of {@code snapshot}, and no segment on the heap. It blocks. */

@@ -88,7 +88,7 @@ final class LuceneShardStorage implements ShardStorage {
     @Override
     public List<Commit> loadCommits() throws IOException {
         Files.createDirectories(path);
-        IOUtils.fsync(path.resolve(".."), true);
+        FileDisk.syncDirectory(path.resolve(".."));
         List<Path> children;
         try (Stream<Path> listing = Files.list(path)) {
             children = listing.sorted().toList();
@@ -234,7 +234,7 @@ final class LuceneShardStorage implements ShardStorage {
     public long beginImport() throws IOException {
         long id = lastId.incrementAndGet();
         Files.createDirectory(getCommitPath(id));
-        IOUtils.fsync(path, true);
+        FileDisk.syncDirectory(path);
         return id;
     }
 

@@ -19,7 +19,7 @@ final class WriterConfigs {
     /** Lucene stalls the flushes of a shard that has this many merges, running or waiting for disk space. */
     private static final int MAX_MERGE_COUNT = 16 + Runtime.getRuntime().availableProcessors() / 2;
 
-    /** Runs a merge on the calling thread, once it has disk space or is aborted. */
+    /** Runs a merge on the calling thread, once it has disk space or is aborted. It may abort the merge by throwing. */
     interface MergeRunner {
         void runMerge(MergePolicy.OneMerge merge, TaskScope.Action action) throws IOException;
     }
@@ -87,7 +87,14 @@ final class WriterConfigs {
 
         @Override
         protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
-            runner.runMerge(merge, () -> MergedLengths.runMerge(merge, () -> super.doMerge(source, merge)));
+            try {
+                runner.runMerge(merge, () -> MergedLengths.runMerge(merge, () -> super.doMerge(source, merge)));
+            } catch (MergePolicy.MergeAbortedException _) {
+                // Only running an aborted merge releases its segments. After the next flush, the policy selects smaller
+                // merges.
+                merge.setAborted();
+                super.doMerge(source, merge);
+            }
         }
 
         @Override

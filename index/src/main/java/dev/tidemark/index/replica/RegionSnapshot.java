@@ -20,7 +20,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one node's questions about placement from one view of its region. Confined to the event loop. */
+/** Answers one node's questions about placement from one view of its region. Immutable. */
 final class RegionSnapshot {
     private final NodeSpec node;
     private final RegionLink.View view;
@@ -136,7 +136,7 @@ final class RegionSnapshot {
                         .isPresent();
     }
 
-    /** Searches that overload a bad layout suspend background work, and must not prevent its rollback. */
+    /** Searches that overload a bad layout throttle background work, and must not delay its rollback. */
     boolean isBackground(ShardId shard) {
         return !isServed(shard)
                 && findLatestIndex(shard)
@@ -152,6 +152,12 @@ final class RegionSnapshot {
         IndexMetadata index = pointIndexes.get(shard.indexId());
         return isBackground(shard)
                 && (index == null || !index.activeGenerations().containsValue(shard.generation()));
+    }
+
+    /** Returns whether {@code shard} may hold a document at {@code seqNo} that its mapping rejects. */
+    boolean mayHaveUnfitDocument(ShardId shard, long seqNo) {
+        return isRebuildRevocable(shard)
+                || (isBackground(shard) && seqNo < view.pointCatalog().seqNo());
     }
 
     boolean isReadAtPoint(ShardId shard) {

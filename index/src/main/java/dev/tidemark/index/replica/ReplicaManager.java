@@ -15,7 +15,7 @@ import dev.tidemark.transport.LivenessTimeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +51,9 @@ public final class ReplicaManager {
     private static final Duration EVICTION_DELAY = Duration.ofSeconds(5);
 
     private static final Duration PAUSED_COPY_TIMEOUT = Duration.ofSeconds(60);
+
+    /** A backfill may hold hours of work, so an operator gets longer to free space for it. */
+    private static final Duration PAUSED_BACKFILL_TIMEOUT = Duration.ofMinutes(5);
 
     private static final Duration PROGRESS_LOG_INTERVAL = Duration.ofSeconds(30);
 
@@ -96,11 +99,10 @@ public final class ReplicaManager {
             .thenComparingInt(ShardId::shardNumber));
     private final Map<ShardId, Replica> openReplicas = new ConcurrentHashMap<>();
 
-    /** The shards that do not serve and stay closed, without files, until the disk has space again. */
-    private final Set<ShardId> evictedShards = new HashSet<>();
+    /** The shards that do not serve, and have been deleted for disk space at least once. */
+    private final Map<ShardId, Eviction> evictions = new LinkedHashMap<>();
 
-    private volatile Set<ShardId> backgroundShards = Set.of();
-    private @Nullable RegionSnapshot region;
+    private volatile @Nullable RegionSnapshot region;
     private DiskPressure diskPressure = DiskPressure.NONE;
     private long pressureStartNanos;
 
@@ -151,13 +153,13 @@ public final class ReplicaManager {
 
     /**
      * As {@link #acquireTick}, but withholds a generation that is being built and has met a document that does not fit, because
-     * a preview of it would be wrong. The error outlasts that document, so it does not stop a generation that serves or is retained.
+     * a preview of it would be wrong. The error outlasts that document, which is gone once any region has switched.
      */
     public Optional<AcquiredTick> acquireSearchableTick(ShardId shard, long seqNo) {
         Optional<AcquiredTick> acquired = acquireTick(shard, seqNo);
         if (acquired.isPresent()
                 && acquired.get().held().state().unindexedDocumentError() != null
-                && backgroundShards.contains(shard)) {
+                && findRegion().orElseThrow().mayHaveUnfitDocument(shard, seqNo)) {
             acquired.get().held().close();
             return Optional.empty();
         }
@@ -250,11 +252,11 @@ public final class ReplicaManager {
         pointHistory.observePoint(current.getPointSeqNo());
         Set<ShardId> placedShards = current.listPlacedShards();
         placedShards.forEach(shard -> slots.computeIfAbsent(shard, _ -> new Slot(now)));
-        backgroundShards = slots.keySet().stream().filter(current::isBackground).collect(Collectors.toSet());
+        Set<ShardId> backgroundShards =
+                slots.keySet().stream().filter(current::isBackground).collect(Collectors.toSet());
         services.scheduler().setBackgroundShards(backgroundShards);
         RestoreBudget budget = new RestoreBudget(openReplicas.values(), backfillWindowSize, updateDiskPressure());
-        evictedShards.removeIf(
-                shard -> diskPressure == DiskPressure.NONE || current.isServed(shard) || !placedShards.contains(shard));
+        updateEvictions(current);
         List<Map.Entry<ShardId, Slot>> entries = new ArrayList<>(slots.entrySet());
         // The serving generations take from the budget first.
         entries.sort(Comparator.comparing(entry -> backgroundShards.contains(entry.getKey())));
@@ -263,10 +265,8 @@ public final class ReplicaManager {
             Slot slot = entry.getValue();
             if (slot.discarded != null) {
                 deleteShard(shard, slot);
-            } else if (evictedShards.contains(shard)) {
-                if (isWithdrawnFor(slot, EVICTION_DELAY, current.getView())) {
-                    slot.discarded = new CompletableFuture<>();
-                }
+            } else if (isEvicted(shard)) {
+                updateEvictedShard(shard, slot, current);
             } else if (placedShards.contains(shard) || current.awaitsNewHolders(shard, reportsPointSeqNo)) {
                 slot.neededNanos = now;
                 slot.withdrawnNanos = null;
@@ -286,37 +286,77 @@ public final class ReplicaManager {
         maybeEvictShard(current);
     }
 
+    private boolean isEvicted(ShardId shard) {
+        Eviction eviction = evictions.get(shard);
+        return eviction != null && eviction.isActive();
+    }
+
+    private void updateEvictions(RegionSnapshot current) {
+        evictions
+                .keySet()
+                .removeIf(shard ->
+                        current.isServed(shard) || !current.listPlacedShards().contains(shard));
+        evictions.forEach((shard, eviction) -> {
+            if (diskPressure == DiskPressure.NONE
+                    && eviction.tryEndEviction(services.storage().measureFreeBytes())) {
+                link.removeReplica(shard);
+            }
+        });
+    }
+
+    /** Deletes the files of an evicted replica, and then reports it if it is abandoned. */
+    private void updateEvictedShard(ShardId shard, Slot slot, RegionSnapshot current) {
+        Eviction eviction = Objects.requireNonNull(evictions.get(shard));
+        if (isWithdrawnFor(slot, EVICTION_DELAY, current.getView())) {
+            slot.discarded = new CompletableFuture<>();
+        } else if (slot.withdrawnNanos == null) {
+            eviction.recordDeletion(services.storage().measureFreeBytes());
+            if (hasPausedFor(PAUSED_COPY_TIMEOUT)) {
+                eviction.abandonReplica();
+            }
+        }
+        if (eviction.isAbandoned()) {
+            link.updateReplica(
+                    ReplicaStatus.createOutOfSpace(shard, current.getNode().name()));
+        }
+    }
+
+    private boolean hasPausedFor(Duration timeout) {
+        return diskPressure != DiskPressure.NONE && loop.getNanoTime() - pressureStartNanos > timeout.toNanos();
+    }
+
     private void maybeEvictShard(RegionSnapshot current) {
         boolean critical = diskPressure == DiskPressure.CRITICAL;
-        // The obsolete commits of a paused copy may occupy the space for which it waits.
-        boolean timedOut = diskPressure != DiskPressure.NONE
-                && loop.getNanoTime() - pressureStartNanos > PAUSED_COPY_TIMEOUT.toNanos();
-        if (!(critical || timedOut)
-                || evictedShards.stream()
+        if (!(critical || hasPausedFor(PAUSED_COPY_TIMEOUT))
+                || evictions.keySet().stream()
+                        .filter(this::isEvicted)
                         .map(slots::get)
                         .anyMatch(slot -> slot != null && slot.withdrawnNanos != null)) {
             return;
         }
         Predicate<ShardId> hasPeer = shard -> new RecoveryPlanner(current, shard).hasFollowingPeer();
-        // A shard that a peer has built is the cheapest to restore, and after it an unfinished one.
+        // A second copy omits the obsolete commits of the first, but a second backfill would need the same space.
+        Predicate<ShardId> isBackfilling =
+                shard -> findReplica(shard).filter(Replica::isBackfilling).isPresent();
+        // A shard that a peer has built is the cheapest to restore, and after it an unfinished one that a peer builds.
         current.listPlacedShards().stream()
-                .filter(shard -> !current.isServed(shard) && !evictedShards.contains(shard))
+                .filter(shard -> !current.isServed(shard) && !isEvicted(shard))
                 .filter(shard -> critical
-                        || (hasPeer.test(shard)
-                                && findReplica(shard)
-                                        .filter(Replica::isRestoring)
-                                        .isPresent()))
-                .max(Comparator.comparing(hasPeer::test).thenComparing(this::hasNeverBeenExact))
-                .ifPresent(this::evictShard);
+                        || findReplica(shard).filter(Replica::isRestoring).isPresent())
+                .filter(shard -> critical || !isBackfilling.test(shard) || hasPausedFor(PAUSED_BACKFILL_TIMEOUT))
+                .max(Comparator.comparing(hasPeer::test)
+                        .thenComparing(this::hasNeverBeenExact)
+                        .thenComparing(isBackfilling.negate()::test))
+                .ifPresent(shard -> evictShard(shard, !critical && isBackfilling.test(shard)));
     }
 
     /** Withdraws the replica. If a cutover may be under way for it, its files stay for {@link #EVICTION_DELAY}. */
-    private void evictShard(ShardId shard) {
+    private void evictShard(ShardId shard, boolean abandons) {
         LOG.error(
                 "Shard {} does not serve and is deleted, because the disk is almost full. Its generation needs more space on this node",
                 shard);
         Slot slot = Objects.requireNonNull(slots.get(shard));
-        evictedShards.add(shard);
+        evictions.computeIfAbsent(shard, _ -> new Eviction()).beginEviction(abandons);
         if (slot.discarded == null && hasNeverBeenExact(shard)) {
             slot.discarded = new CompletableFuture<>();
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.index.replica;
 
 import dev.tidemark.channel.Checkpoint;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.apply.ShardApplier;
@@ -43,6 +44,9 @@ final class ShardFeed implements ShardApplier.Owner {
 
     /** Covers the restart of a peer, which opens a generation that does not serve up to 60 s after the others. */
     private static final Duration MAX_PREFETCH_PEER_TIMEOUT = Duration.ofSeconds(90);
+
+    /** After so many gaps a local backfill continues from home, which keeps its progress, so that it ends. */
+    private static final int MAX_LOCAL_RESTART_COUNT = 3;
 
     private sealed interface Phase {}
 
@@ -89,6 +93,7 @@ final class ShardFeed implements ShardApplier.Owner {
     /** The source of the latest copy, with which the newest commit shares the most files. */
     private @Nullable String lastPeerNode;
 
+    private int localRestartCount;
     private long nextCopyNanos;
     private long copyStartNanos;
 
@@ -145,6 +150,11 @@ final class ShardFeed implements ShardApplier.Owner {
         boolean paused = budget.getDiskPressure() != DiskPressure.NONE && !region.isServed(shard);
         if (phase instanceof Copying(CommitCopy copy)) {
             copy.setPaused(paused);
+            // The copy has its own links to the files that it reuses. A replica without a position has never reported a
+            // commit.
+            if (paused && copy.hasStartedTransfer() && idlePosition == null) {
+                commitManager.retireCommits(_ -> true);
+            }
         }
         if (phase instanceof Streaming(ShardApplier applier)) {
             // A backfill keeps its subscription, because only home has the tombstones of a gap.
@@ -321,7 +331,9 @@ final class ShardFeed implements ShardApplier.Owner {
         boolean awaitsPeer = (planner.hasFollowingPeer() || peerMayReturn)
                 && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos();
         boolean runsBackfill = region.getLatestSeqNo() >= resumeSeqNo && planner.isBackfillRunner(getDocumentsDone());
-        if (!awaitsPeer && prefetched != null && (runsBackfill || isReplayable(prefetched))) {
+        if (!awaitsPeer && runsBackfill && hasInterruptedLocalBackfill(region)) {
+            rewindLocalBackfill();
+        } else if (!awaitsPeer && prefetched != null && (runsBackfill || isReplayable(prefetched))) {
             LOG.info(
                     "Shard {} continues from the commit at seqNo {} that it has prefetched",
                     shard,
@@ -331,6 +343,33 @@ final class ShardFeed implements ShardApplier.Owner {
             startBackfill();
         } else if (now - nextCopyNanos >= 0) {
             findPrefetchSource(planner).ifPresent(peer -> startCopy(peer, true));
+        }
+    }
+
+    /** Returns whether the writer has a first backfill that continuing at the head of the stream would move to the WAN. */
+    private boolean hasInterruptedLocalBackfill(RegionSnapshot region) {
+        BackfillProgress progress = idlePosition == null ? null : idlePosition.backfill();
+        return writer != null
+                && progress != null
+                && !progress.needsTombstones()
+                && factory.generation().source() == Generation.Source.LOCAL
+                && !region.isServed(shard)
+                && commitManager.findExactCommit(Long.MAX_VALUE).isEmpty()
+                && localRestartCount < MAX_LOCAL_RESTART_COUNT;
+    }
+
+    /** Only home has the tombstones of skipped records. The next plan replays from a commit past the gap, or starts empty. */
+    private void rewindLocalBackfill() {
+        releaseWriter();
+        idlePosition = null;
+        localRestartCount += minimumSourceSeqNo > 0 ? 1 : 0;
+        commitManager.retireCommits(commit -> commit.getSeqNo() < minimumSourceSeqNo);
+    }
+
+    private void releaseWriter() {
+        if (writer != null) {
+            scope.releaseResource(factory.getExecutors().disk(), writer);
+            writer = null;
         }
     }
 
@@ -410,9 +449,8 @@ final class ShardFeed implements ShardApplier.Owner {
     private void finishCopy(Optional<Commit> copied) {
         nextCopyNanos = context.loop().getNanoTime() + COPY_RETRY_DELAY.toNanos();
         copied.ifPresent(commitManager::addRestoredCommit);
-        if (copied.isPresent() && writer != null) {
-            scope.releaseResource(factory.getExecutors().disk(), writer);
-            writer = null;
+        if (copied.isPresent()) {
+            releaseWriter();
         }
         copied.filter(_ -> isCopying()).ifPresentOrElse(this::openCopiedCommit, this::enterWaiting);
     }

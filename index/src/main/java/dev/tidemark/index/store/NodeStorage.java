@@ -26,6 +26,11 @@ public interface NodeStorage {
         return DiskPressure.NONE;
     }
 
+    /** Returns the usable space of the disk, without blocking. */
+    default long measureFreeBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Deletes all files of {@code shard}, whose storage is closed. Blocks. */
     void deleteShard(ShardId shard) throws IOException;
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.index.store.DiskPressure;
 import java.io.IOException;
+import org.apache.lucene.index.MergePolicy;
 import org.junit.jupiter.api.Test;
 
 class DiskBudgetTest {
@@ -36,7 +37,7 @@ class DiskBudgetTest {
     @Test
     void backgroundMergesGetLessSpace() throws IOException {
         background = true;
-        assertThat(startsAtOnce(500)).isFalse();
+        assertThatThrownBy(() -> startsAtOnce(500)).isInstanceOf(MergePolicy.MergeAbortedException.class);
         assertThat(startsAtOnce(300)).isTrue();
     }
 
@@ -81,12 +82,9 @@ class DiskBudgetTest {
         space.checkFlush(50);
     }
 
-    /** An expected failure. Once such a merge fails by itself, keep only the inner assertion. */
     @Test
-    void mergeLargerThanTheDiskIsExpectedToWaitUntilItIsAborted() {
-        assertThatThrownBy(() ->
-                        assertThatThrownBy(() -> startsAtOnce(2 * totalBytes)).isInstanceOf(IOException.class))
-                .isInstanceOf(AssertionError.class);
+    void abortsAMergeThatIsLargerThanTheDisk() {
+        assertThatThrownBy(() -> startsAtOnce(2 * totalBytes)).isInstanceOf(MergePolicy.MergeAbortedException.class);
     }
 
     private DiskPressure measurePressure(DiskPressure previous, long currentFreeBytes) {

@@ -110,9 +110,74 @@ class RebuildRecoveryTest extends RecoveryFixture {
     }
 
     @Test
+    void replicaThatFillsTheDiskTwiceWaitsForMoreSpace() {
+        region.home.beginRebuild(Generation.Source.LOCAL, List.of(List.of("a")), "text");
+        VolatileStorage storage = region.processes.get("a").storage();
+        for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
+            region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 0);
+            storage.pressure = DiskPressure.CRITICAL;
+            region.awaitCondition("eviction", () -> getTargetStatus("a").documentsDone() == 0);
+            storage.pressure = DiskPressure.NONE;
+        }
+
+        region.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(getTargetStatus("a").isOutOfSpace()).isTrue();
+
+        storage.freeBytes *= 2;
+        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+    }
+
+    @Test
+    void peerTakesOverABackfillThatStaysPaused() {
+        region.cutsOver = false;
+        region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "text");
+        region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 60);
+        region.writing = false;
+        region.home.appendTickIfNeeded();
+        region.processes.get("a").storage().pressure = DiskPressure.LOW_SPACE;
+
+        region.simulation.runFor(Duration.ofSeconds(290));
+        assertThat(getTargetStatus("a").documentsDone()).isGreaterThan(60);
+        region.simulation.runFor(Duration.ofSeconds(12));
+
+        assertThat(getTargetStatus("a").isOutOfSpace()).isTrue();
+        region.awaitCondition("takeover", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+    }
+
+    @Test
+    void localRebuildSendsNoRequestHomeAfterAPausePastRetention() {
+        rebuildYieldsANearlyFullDiskToTheActiveGeneration(DiskPressure.LOW_SPACE);
+
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
     void localRebuildSendsNoRequestHomeAfterAPauseWithinRetention() {
         region.relay.retainedPositionCount = 10_000;
         rebuildYieldsANearlyFullDiskToTheActiveGeneration(DiskPressure.LOW_SPACE);
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void localBackfillThatIsTakenBackFromAPeerSendsNoRequestHome() throws IOException {
+        region.cutsOver = false;
+        region.relay.retainedPositionCount = 10_000;
+        region.home.beginRebuild(Generation.Source.LOCAL, List.of(List.of("c", "b")), "text");
+        region.processes.get("b").storage().pressure = DiskPressure.LOW_SPACE;
+        region.awaitCondition("progress", () -> getTargetStatus("c").documentsDone() > 150);
+        region.processes.get("c").storage().pressure = DiskPressure.LOW_SPACE;
+        region.relay.liveNodes.remove("c");
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.processes.get("b").storage().pressure = DiskPressure.NONE;
+        region.awaitCondition("takeover", () -> getTargetStatus("b").documentsDone() > 0);
+
+        // Node b yields to the last report of node c, whose commit it cannot fetch.
+        region.crashNode("c");
+        region.relay.liveNodes.add("c");
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.relay.liveNodes.remove("c");
+        region.awaitCondition("completion", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+
         assertThat(region.homeRequests).isEmpty();
     }
 

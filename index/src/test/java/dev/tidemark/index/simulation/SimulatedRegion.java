@@ -278,7 +278,8 @@ final class SimulatedRegion implements AutoCloseable {
             @Override
             public void updateReplica(ReplicaStatus status) {
                 assertThat(status.state() != ReplicaStatus.State.FAILED
-                                || processes.get(node).storage().faulty)
+                                || processes.get(node).storage().faulty
+                                || (status.isOutOfSpace() && processes.get(node).storage().hadPressure))
                         .as("shard %s on node %s fails only after a fault of its disk", status.shard(), node)
                         .isTrue();
                 ReplicaStatus previous = statuses.put(status.shard(), status);

@@ -31,6 +31,11 @@ final class VolatileStorage implements NodeStorage {
     volatile boolean full;
     DiskPressure pressure = DiskPressure.NONE;
 
+    /** The free space while there is no pressure. */
+    long freeBytes = 1000;
+
+    boolean hadPressure;
+
     /** Whether a write has failed or a file has been damaged, either of which may fail a replica. */
     volatile boolean faulty;
 
@@ -86,7 +91,13 @@ final class VolatileStorage implements NodeStorage {
 
     @Override
     public DiskPressure measureDiskPressure(DiskPressure previous) {
+        hadPressure |= pressure != DiskPressure.NONE;
         return pressure;
+    }
+
+    @Override
+    public long measureFreeBytes() {
+        return pressure == DiskPressure.NONE ? freeBytes : 0;
     }
 
     @Override
