@@ -439,3 +439,40 @@ scripts, but not the new scripts. No checker changed. It ran nothing, and found 
 | `core_local_rebuild_uses_wan_after_pause.py`, `history_known11_full_disks_stop_reads.py` | As strict without their new options, which add the cases that remain open. |
 | `HeapBudgetTest`, `GatewayRoleTest`, `PinnedViewsTest`, `SearchFixture` | The old cases are as strict. The first gains an expected failure for an open bug. |
 | `ReadFailuresTest`, `SearchBudgetsTest`, `DeleteByQueryTest`, `DocumentReaderTest`, `bin/test` | Stricter: they only gain checks. |
+
+## Eased tests, restored
+
+2027-01-08. Each new test passes on the product, and fails with the defect in the last column, which was planted in a copy of the code.
+
+| what was no longer checked | test | planted defect |
+| --- | --- | --- |
+| `CutoverChecker` also excuses a cutover to a shard that is merely late. | `RecoveryScenarioTest.cutoverWaitsForALateShard…`: the only holder is short of CPU for 4 s, and another index is past the cutover. The point must stay before it, and the old generation must answer. | A switching shard abstains where it should block. |
+| Regression seed 1,481 | `CandidateSelectorTest.startsARegionAtARolledBackGenerationOnlyWithEveryShard`, which existed | A new region ignores the public number. |
+| Regression seed 3,540 | `FailoverLagTest.boundsTheLagWhenARegionReachesOnlyAMinorityLogNode` | One log node that lags keeps a relay from polling other regions. |
+| Regression seeds 5,900 and 13,547 | `ProgressCheckTest`: 2 s of earlier lag pass if they end 2 s into the fault, and are reported if they end after 4 s. | The check has no grace period. |
+| The failover time | `FailoverLagTest`: the leader or the WAN relay is killed, paused or isolated, or the link to home is cut. For 8 s every other gateway must answer every read, with at most 3 s of lag. | Only that of seed 3,540 |
+| A copy keeps an unfinished commit while its peer restarts. | `RebuildPeerOutageTest`, for the original 8 s | The copy does not wait for its peer. |
+| A backfill of a generation that does not serve yields to a lagging peer. | `RebuildPeerOutageTest`, with the original lag and limit of 9 s | A stopped backfill raises the position that a source needs. |
+
+The four regression seeds are removed. The highest lags in `FailoverLagTest` are 1.0 s for the leader, 0.5 s for the WAN relay, 0.9 s for the link
+and 1.5 s for the minority log node. The simulation's election is a model of about 0.5 s, so Raft's own time is not part of them.
+
+**What we had wrong.**
+- `RelayTreeTest.feedsThroughAnotherRegionBeforeTheLeaderTimeout…` was taken to cover seed 3,540. It passes with the planted defect.
+- Earlier scripts of the checker's false alarm had passed without its fix. The new one overstates home's position to the probes, which
+  lets the lag bound grow for a chosen time while the stream flows.
+- Both cases of `RebuildPeerOutageTest` first failed on a node that also had to restore the serving generation, and pass on one that has only the
+  new shard. They wait on counters of the whole node, so the other restore probably ended those waits too early. We did not trace it.
+
+**What remains.**
+- `CutoverChecker` is unchanged, so random seeds still cannot tell a late shard from a lost one. "Lost" is one relay's view of its reports and
+  timeouts, which the checker would have to reimplement.
+- Its second exemption is right to need only one register. `CandidateSelector` decides whether an index switches from the catalog at its own relay's
+  register, published or not (`goesOnWithoutADeadShardOnceTheRegisterHasPassedItsCutover`), so a checker that demanded two would report correct runs.
+  It is still wider in one respect: it accepts the register of any relay of the region, and does not know which relay selected the point.
+- A copy waits for its peer only as long as its transfer has lasted. An unfinished commit of a short transfer is discarded by design, so the
+  original assertion on every file cannot return.
+- On four cores or fewer, `AuditIT` still allows 15 s of lag, since the timers run five times slower, and demands green health only at 30 writes/s.
+  Its case at full load is skipped on larger machines, and we have no record of a run of it. CI has 32 cores, and runs 200 writes/s with 3 s.
+- `LogFaultSequenceTest`'s one timeout left no log, so its cause stays unproven. The lag of `AuditIT` (4.3 s) and `DelayedDeliveryIT` (5.7 s) under
+  140 to 440 runnable threads is still not profiled ([ci.md](ci.md)). We did not repeat that overload. No limit of the three has changed.

@@ -1,13 +1,16 @@
 package dev.tidemark.rig.simulation;
 
 import static dev.tidemark.rig.simulation.Workload.formatSettings;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
+import dev.tidemark.home.api.WriteOperation;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -44,6 +47,43 @@ class RecoveryScenarioTest {
 
         assertServesFreshReads(OTHER_INDEX);
         workload.drainNode(holder);
+        assertServesFreshReads(Workload.MAIN_INDEX);
+    }
+
+    /** {@link CutoverChecker} cannot tell this shard from a lost one, for which the point may pass the cutover. */
+    @Test
+    void cutoverWaitsForALateShardAlthoughAnotherIndexAdvances() {
+        cluster = new SizedRegion(3, 1, 1, 2).startCluster(1, Defect.NONE);
+        workload = new Workload(cluster);
+        createOtherIndex(1, 2);
+        // A shard without new records holds a tick at no CPU cost.
+        GatewayNode gateway =
+                SimulatedCluster.listGateways(cluster.listNodes("home")).getFirst();
+        WriteOperation write =
+                new WriteOperation(WriteOperation.Type.INDEX, Workload.MAIN_INDEX, "id", "{}".getBytes(UTF_8), null);
+        cluster.getSimulation()
+                .createLoop()
+                .schedulePeriodically(Duration.ofMillis(10), () -> gateway.sendWrites(List.of(write)));
+        SimulatedNode holder = cluster.getNode(rebuildUntilCutover(1));
+        long cutoverSeqNo = getCatalog().seqNo();
+
+        holder.getCpu().setRate(0.2);
+        cluster.getSimulation().runFor(Duration.ofSeconds(4));
+
+        long otherIndexId = getCatalog().getIndex(OTHER_INDEX).id();
+        assertThat(cluster.listNodes(SizedRegion.NAME).stream()
+                        .flatMap(node -> node.findIndex().stream())
+                        .flatMap(index -> index.getStatuses().values().stream())
+                        .filter(status -> status.getNewestHeldSeqNo() > cutoverSeqNo)
+                        .map(ReplicaStatus::shard))
+                .as("the shards that are past the cutover")
+                .anyMatch(shard -> shard.indexId() == otherIndexId)
+                .noneMatch(shard -> shard.generation() == 2);
+        assertThat(cluster.getCheckers().points().getPoint(SizedRegion.NAME).seqNo())
+                .isLessThan(cutoverSeqNo);
+        assertThat(isServed(Workload.MAIN_INDEX, FreshnessDemand.NONE)).isTrue();
+        holder.getCpu().setRate(Double.POSITIVE_INFINITY);
+        cluster.getSimulation().runFor(holder.getCpu().computeBacklog());
         assertServesFreshReads(Workload.MAIN_INDEX);
     }
 
@@ -103,13 +143,18 @@ class RecoveryScenarioTest {
 
     /** Kills the only holder of a new shard after home has committed the cutover, and before the region receives it. */
     private String killHolderAtCutover() {
-        workload.beginRebuild(Workload.MAIN_INDEX, formatSettings(2, 0), "home", "auto");
+        String holder = rebuildUntilCutover(2);
+        killNode(holder);
+        return holder;
+    }
+
+    /** Returns the only holder of a new shard as soon as home has committed the cutover. */
+    private String rebuildUntilCutover(int shardCount) {
+        workload.beginRebuild(Workload.MAIN_INDEX, formatSettings(shardCount, 0), "home", "auto");
         assertThat(cluster.getSimulation()
                         .runUntil(() -> getActiveGeneration(Workload.MAIN_INDEX).number() == 2, TIMEOUT))
                 .isTrue();
-        String holder = listHolders(Workload.MAIN_INDEX).getFirst();
-        killNode(holder);
-        return holder;
+        return listHolders(Workload.MAIN_INDEX).getFirst();
     }
 
     private void assertServesFreshReads(String indexName) {

@@ -52,7 +52,7 @@ record SizedRegion(int indexNodeCount, int gatewayCount, int shardCount, int cop
         return cluster;
     }
 
-    private static void addNodes(List<NodeSpec> nodes, String region, String kind, int count, List<Role> roles) {
+    static void addNodes(List<NodeSpec> nodes, String region, String kind, int count, List<Role> roles) {
         for (int number = 1; number <= count; number++) {
             nodes.add(new NodeSpec(region + "-" + kind + "-" + number, region, roles, "", 0, 0, 0, Map.of()));
         }
