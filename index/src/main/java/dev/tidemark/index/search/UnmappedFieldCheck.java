@@ -3,6 +3,7 @@ package dev.tidemark.index.search;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.mapping.ObjectMapping;
 import dev.tidemark.core.mapping.ObjectMapping.Dynamic;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.StoredDocuments;
@@ -59,7 +60,11 @@ record UnmappedFieldCheck(List<ShardView> views, SearchDeadline deadline) {
 
     private void checkPattern(Schema schema, String pattern) {
         // A longer path is recorded as ANY_PATH.
-        String prefix = pattern.substring(0, Math.min(pattern.indexOf('*'), UnmappedPaths.MAX_PATH_LENGTH + 1));
+        String literalPrefix = pattern.substring(0, Math.min(pattern.indexOf('*'), UnmappedPaths.MAX_PATH_LENGTH + 1));
+        // The keys of a hidden object are data, so neither the status nor the reason may depend on them.
+        boolean hidesFields = !schema.getSourceIncludes().isEmpty()
+                || !schema.getSourceExcludes().isEmpty();
+        String prefix = hidesFields ? truncateToMappedObject(schema, literalPrefix) : literalPrefix;
         for (ShardView view : views) {
             boolean indexesPaths = view.getLayout().indexingVersion() >= UnmappedPaths.MIN_INDEXING_VERSION;
             for (LeafReaderContext leaf : view.getSearcher().getLeafContexts()) {
@@ -73,12 +78,21 @@ record UnmappedFieldCheck(List<ShardView> views, SearchDeadline deadline) {
                     throw new ApiException(
                             400,
                             "query_shard_exception",
-                            "the search selects the fields [" + pattern + "], and a document has the field [" + path
+                            "the search selects the fields [" + pattern + "], and a document has "
+                                    + (hidesFields ? "a field [" + prefix + "*" : "the field [" + path)
                                     + "], which is not in the mapping, so it is not indexed; list the fields, or use"
                                     + " PUT /{index}/_mapping to add that field or to set [dynamic] to false");
                 }
             }
         }
+    }
+
+    private static String truncateToMappedObject(Schema schema, String prefix) {
+        int end = prefix.lastIndexOf('.');
+        while (end >= 0 && !(schema.findMapping(prefix.substring(0, end)) instanceof ObjectMapping)) {
+            end = prefix.lastIndexOf('.', end - 1);
+        }
+        return prefix.substring(0, end + 1);
     }
 
     /** Returns the paths that could contain a field that starts with {@code prefix}. */

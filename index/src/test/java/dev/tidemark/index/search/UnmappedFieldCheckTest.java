@@ -43,7 +43,7 @@ class UnmappedFieldCheckTest {
     private static final String ALL_FIELDS_SEARCH = "{'query': {'multi_match': {'query': 'lamp'}}}";
 
     private final ThreadEventLoop loop = new ThreadEventLoop("unmapped-fields");
-    private final Layout layout;
+    private Layout layout;
     private final MemorySegment memory;
     private int seqNo;
 
@@ -128,6 +128,24 @@ class UnmappedFieldCheckTest {
 
         assertThatThrownBy(() -> executeSearch("{'query': {'exists': {'field': 'seller'}}}", memory.openReader()))
                 .hasMessageContaining("field [*]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"seller", "seller.1*", "seller.2*"})
+    void revealsNoKeyOfAHiddenObject(String pattern) throws IOException {
+        layout = new Layout(
+                1,
+                0,
+                false,
+                "{}",
+                "{\"_source\": {\"excludes\": [\"seller\"]}, " + MAPPINGS.substring(1),
+                layout.indexingVersion());
+        memory.addDocument(createDocument("{'seller': {'15550100': 1}}"));
+
+        assertThatThrownBy(
+                        () -> executeSearch("{'query': {'exists': {'field': '" + pattern + "'}}}", memory.openReader()))
+                .hasMessageContaining("a field [seller.*]")
+                .hasMessageNotContaining("15550100");
     }
 
     private List<IndexableField> createDocument(String source) {
