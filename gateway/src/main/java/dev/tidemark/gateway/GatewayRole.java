@@ -44,9 +44,11 @@ public final class GatewayRole implements AutoCloseable {
     private static final List<Setting<?>> RUNTIME_SETTINGS = List.of(
             ChannelSettings.BACKFILL_MAX_RATE, ChannelSettings.BACKFILL_ADAPTIVE, HomeSettings.REPLICAS_BY_REGION);
 
-    private final ExecutorService workers = Executors.newFixedThreadPool(
-            Math.max(2, Runtime.getRuntime().availableProcessors()),
-            Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
+    private final ExecutorService workers = createWorkers("http-worker-");
+
+    /** A read can occupy a worker for its whole timeout, which must not delay writes. */
+    private final ExecutorService readWorkers = createWorkers("read-worker-");
+
     private final VerifyRoutes verification;
     private final HttpServer server;
 
@@ -58,7 +60,7 @@ public final class GatewayRole implements AutoCloseable {
                 home, new CatalogChangeSender(context, home), context.settings().get(GatewaySettings.WRITE_TIMEOUT));
         // The first match wins: the most frequent routes come first, and GET /metrics precedes GET /{index}.
         List<Route> routes = new ArrayList<>();
-        ReadOperations reads = new ReadOperations(context, reader, workers);
+        ReadOperations reads = new ReadOperations(context, reader, readWorkers);
         routes.addAll(new ReadRoutes(reads, protocol).listRoutes());
         routes.addAll(new WriteRoutes(context, home, reads, waiter, workers).listRoutes());
         routes.addAll(new ClusterRoutes(context, home, reader).listRoutes());
@@ -91,6 +93,12 @@ public final class GatewayRole implements AutoCloseable {
         return new GatewayRole(context, home, RegionReadExecutor.start(context, home, ForkJoinPool.commonPool()));
     }
 
+    private static ExecutorService createWorkers(String namePrefix) {
+        return Executors.newFixedThreadPool(
+                Math.max(2, Runtime.getRuntime().availableProcessors()),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    }
+
     int getPort() {
         return server.getPort();
     }
@@ -100,5 +108,6 @@ public final class GatewayRole implements AutoCloseable {
         server.close();
         verification.close();
         workers.shutdown();
+        readWorkers.shutdown();
     }
 }

@@ -14,6 +14,7 @@ import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.search.DocumentLookup.Item;
 import dev.tidemark.gateway.search.SearchOperation.Search;
 import dev.tidemark.index.search.SearchCancellation;
+import dev.tidemark.index.search.SearchDefinition;
 import dev.tidemark.index.search.SearchLimits;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
@@ -52,9 +53,15 @@ public final class ReadOperations {
     private final Counter repeatCounter;
     private final Supplier<Access> roleSupplier;
 
-    /** A parsed request: the index whose generation it reports, and one attempt of it. */
+    /** A parsed request: the index whose generation it reports, its searches if they are known, and one attempt of it. */
     private record Read(
-            String indexName, BiFunction<ReadTask, ReadSession, CompletableFuture<ResponseWriter>> attempt) {}
+            String indexName,
+            List<Search> searches,
+            BiFunction<ReadTask, ReadSession, CompletableFuture<ResponseWriter>> attempt) {
+        Read(String indexName, BiFunction<ReadTask, ReadSession, CompletableFuture<ResponseWriter>> attempt) {
+            this(indexName, List.of(), attempt);
+        }
+    }
 
     public ReadOperations(RoleContext context, RegionReader regionReader, Executor workers) {
         this(
@@ -141,7 +148,7 @@ public final class ReadOperations {
         long keepAliveMillis = PointInTime.parseKeepAliveMillis(Objects.requireNonNull(parameters.remove("scroll")));
         Search search = ReadRequests.parseSearch(indexName, parameters, json, null);
         ObjectNode body = Scroll.createBody(search);
-        return new Read(search.indexName(), (task, session) -> {
+        return new Read(search.indexName(), List.of(search), (task, session) -> {
             Scroll scroll = new Scroll(
                     PointInTime.createPoint(search.indexName(), session), body, false, null, task.getNowMillis());
             // Without a first page, the client could not close the point.
@@ -212,6 +219,7 @@ public final class ReadOperations {
         Read search = createSearchRead(ReadRequests.parseSearch(point.indexName(), parameters, body, null));
         return new Read(
                 point.indexName(),
+                search.searches(),
                 (task, session) -> point.openSession(context, session, false, keepAliveMillis)
                         .thenComposeAsync(pinned -> search.attempt().apply(task, pinned), workers)
                         .thenApply(point::labelResponse));
@@ -288,6 +296,7 @@ public final class ReadOperations {
             List<Search> searches = ReadRequests.parseMultiSearch(indexName, parameters, body);
             return new Read(
                     searches.getFirst().indexName(),
+                    searches,
                     (task, session) -> SlowSearchPin.pinUntilComplete(
                             new MultiSearchOperation(searches, task, session, limits).executeSearches(),
                             searches,
@@ -391,6 +400,7 @@ public final class ReadOperations {
     private Read createSearchRead(Search search) {
         return new Read(
                 search.indexName(),
+                List.of(search),
                 (task, session) -> SlowSearchPin.pinUntilComplete(
                         ComposedSearch.executeSearch(search, task, session, limits, new AtomicLong()),
                         List.of(search),
@@ -421,15 +431,13 @@ public final class ReadOperations {
         } catch (ApiException e) {
             return CompletableFuture.failedFuture(e);
         }
-        CompletableFuture<ReadResult<ResponseWriter>> result = regionReader.read(
-                demand,
-                session -> CompletableFuture.completedFuture(session)
-                        .thenComposeAsync(
-                                _ -> {
-                                    task.startAttempt();
-                                    return read.attempt().apply(task, session);
-                                },
-                                executor));
+        Duration timeout = computeLongestTimeout(read.searches());
+        Executor stepExecutor = executor.equals(workers) ? task.getWorkers() : executor;
+        CompletableFuture<ReadResult<ResponseWriter>> result = regionReader.read(demand, session -> {
+            task.startAttempt(timeout);
+            return CompletableFuture.completedFuture(session)
+                    .thenComposeAsync(_ -> read.attempt().apply(task, session), stepExecutor);
+        });
         CompletableFuture<ReadResponse> response = result.thenApplyAsync(
                 outcome -> switch (outcome) {
                     case ReadResult.Success<ResponseWriter> success ->
@@ -438,7 +446,7 @@ public final class ReadOperations {
                         ResponseWriter.createErrorWriter(read.indexName(), failure.error())
                                 .writeResponse(failure.point(), _ -> {});
                 },
-                executor);
+                stepExecutor);
         response.whenComplete((_, _) -> {
             task.releaseResponses();
             if (response.isCancelled() || task.hasAbandonedCalls()) {
@@ -447,6 +455,21 @@ public final class ReadOperations {
             }
         });
         return response;
+    }
+
+    private Duration computeLongestTimeout(List<Search> searches) {
+        Duration longest = searches.isEmpty() ? limits.timeout() : Duration.ZERO;
+        for (Search search : searches) {
+            try {
+                Duration timeout = SearchDefinition.readTimeout(
+                        new JsonObjectReader(search.body(), "search", "parsing_exception"), limits);
+                longest = timeout.compareTo(longest) > 0 ? timeout : longest;
+            } catch (ApiException _) {
+                // The attempt reports it for that search alone.
+                return limits.timeout();
+            }
+        }
+        return longest;
     }
 
     private void cancelTask(ReadTask task) {

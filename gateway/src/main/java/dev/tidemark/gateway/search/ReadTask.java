@@ -7,11 +7,13 @@ import dev.tidemark.index.search.SourceFilter;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -30,6 +32,8 @@ final class ReadTask {
     private final Duration maxTimeout;
     private final Queue<OperationLimits<?>> operations = new ConcurrentLinkedQueue<>();
     private volatile @Nullable Long timeoutStartNanos;
+    private volatile long attemptStartNanos;
+    private volatile Duration requestTimeout;
     private volatile boolean callsAbandoned;
     private volatile boolean cancelled;
     private volatile boolean laterRoundFailed;
@@ -42,6 +46,7 @@ final class ReadTask {
             Supplier<Access> roleSupplier,
             Duration maxTimeout) {
         this.maxTimeout = maxTimeout;
+        requestTimeout = maxTimeout;
         this.roleSupplier = roleSupplier;
         this.workers = workers;
         this.memoryReserver = memoryReserver;
@@ -52,7 +57,20 @@ final class ReadTask {
 
     /** Returns the executor for work that is too long for the transport's threads. */
     Executor getWorkers() {
-        return workers;
+        return this::submitStep;
+    }
+
+    /** A step that is still queued at the deadline gets a thread of its own, on which it fails at its first check of that deadline. */
+    private void submitStep(Runnable step) {
+        AtomicReference<@Nullable Runnable> queuedStep = new AtomicReference<>(step);
+        EventLoop.Timer timer = clock.schedule(
+                Duration.ofNanos(
+                        Math.max(0, computeRemainingTime(requestTimeout).toNanos())),
+                () -> Optional.ofNullable(queuedStep.getAndSet(null)).ifPresent(Thread::startVirtualThread));
+        workers.execute(() -> {
+            timer.cancel();
+            Optional.ofNullable(queuedStep.getAndSet(null)).ifPresent(Runnable::run);
+        });
     }
 
     /** Counts heap that the request is about to use against the gateway's budget, or throws status 413 or 429. A negative count releases it. */
@@ -114,8 +132,14 @@ final class ReadTask {
         cancelled = true;
     }
 
-    /** Timeouts start with the first attempt, so that they exclude the wait for a fresh read point. */
-    void startAttempt() {
+    /**
+     * Timeouts start with the first attempt, so that they exclude the wait for a fresh read point, but not that for a worker.
+     *
+     * @param timeout the longest timeout of the request's items
+     */
+    void startAttempt(Duration timeout) {
+        requestTimeout = limitTimeout(timeout);
+        attemptStartNanos = clock.getNanoTime();
         if (timeoutStartNanos == null) {
             restartTimeouts();
         }
@@ -123,7 +147,7 @@ final class ReadTask {
     }
 
     void restartTimeouts() {
-        timeoutStartNanos = clock.getNanoTime();
+        timeoutStartNanos = attemptStartNanos;
     }
 
     <R> OperationLimits<R> startOperation(Duration timeout, ToLongFunction<R> sizeEstimator) {
@@ -157,8 +181,8 @@ final class ReadTask {
         if (cancelled) {
             throw new ApiException(400, "task_cancelled_exception", "the search was cancelled");
         }
-        Duration timeout = requestedTimeout.compareTo(maxTimeout) < 0 ? requestedTimeout : maxTimeout;
-        Duration remaining = timeout.minusNanos(clock.getNanoTime() - Objects.requireNonNull(timeoutStartNanos));
+        Duration timeout = limitTimeout(requestedTimeout);
+        Duration remaining = computeRemainingTime(timeout);
         if (!remaining.isPositive()) {
             callsAbandoned = true;
             throw new ApiException(
@@ -168,5 +192,13 @@ final class ReadTask {
                             + " ms, and partial results are not returned");
         }
         return remaining;
+    }
+
+    private Duration limitTimeout(Duration timeout) {
+        return timeout.compareTo(maxTimeout) < 0 ? timeout : maxTimeout;
+    }
+
+    private Duration computeRemainingTime(Duration timeout) {
+        return timeout.minusNanos(clock.getNanoTime() - Objects.requireNonNullElse(timeoutStartNanos, startNanos));
     }
 }
