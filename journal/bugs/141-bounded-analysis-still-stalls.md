@@ -9,17 +9,17 @@ under `timeout: 1s`. A slow dry run blocked the next one.
 each document of a dry run's page.
 
 **Fix:** Partly fixed. A rescan counts 16 steps, the full-text clauses of a search share 25,000,000, and a page of a dry run
-ends after 2 s.
+ends after 2 s. The normalizers of `term` and `terms` values at first kept a budget for each value. The whole parsing of a search's
+queries now runs in one budget, and that of its suggesters in another.
 
 Still open: a document just within the limit occupies its replicas for seconds, and flow control counts its bytes, not its
-steps. Normalizers and suggesters get a budget for each value.
+steps. Nothing was tried for that, and no script shows it.
 
 **Tests:** `AnalysisLimitsTest.limitsTheRescansOfUnclosedTags`; the script `stress_analysis_within_step_limit`, which alone
-covers the search and the dry run.
+covers the search and the dry run; `SearchBudgetsTest.sharesOneAnalysisBudgetAmongNormalizedValuesAndAmongSuggesters` and the script
+`stress_normalizer_ignores_timeout`.
 
-**Cost:** Not measured.
+**Cost:** A search with several hundred thousand normalized values can get 400; 65,536 short ones pass. Speed was not measured.
 
 **Rejected or tried in vain:** A limit in proportion to a document's size, of 25,000,000 steps and 2,000 per byte: it refused
 documents well within the documented limits on tokens and patterns.
-
-**Still open:** the script `stress_normalizer_ignores_timeout` shows what remains, and is expected to fail.

@@ -11,6 +11,7 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -52,6 +53,50 @@ class SearchBudgetsTest {
                 .as("%s", response.path("error"))
                 .isEqualTo(expectedStatus);
         assertThat(response.at("/error/reason").asString()).contains(expectedReason);
+    }
+
+    @Test
+    void sharesOneAnalysisBudgetAmongNormalizedValuesAndAmongSuggesters() throws IOException {
+        String text = "<?".repeat(400);
+        try (SmallIndex index = new SmallIndex(
+                "'analysis': {'normalizer': {'plain': {'char_filter': ['html_strip']}}, 'analyzer': {'default': {'char_filter': ['html_strip'], 'tokenizer': 'standard'}}}",
+                "'brand': {'type': 'keyword', 'normalizer': 'plain'}, 'title': {'type': 'text'}",
+                "{}")) {
+            assertThat(index.searchIds("{'term': {'brand': '" + text + "'}}")).isEmpty();
+            index.assertRefused(
+                    "{'query': {'terms': {'brand': [" + joinTexts(100, i -> "'" + text + i + "'") + "]}}}",
+                    "the query texts");
+            index.assertRefused(
+                    "{'suggest': {'text': '" + text + "', "
+                            + joinTexts(100, i -> "'s" + i + "': {'term': {'field': 'title'}}") + "}}",
+                    "the query texts");
+            assertThat(index.searchIds("{'terms': {'brand': ["
+                            + joinTexts(65_536, i -> "'An ordinary brand name " + i + "'") + "]}}"))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void answersAtTheTimeoutWhileNoWorkerIsFree() throws Exception {
+        try (SearchFixture fixture = createFixture("", 1, _ -> "{}", Map.of("search.timeout", "1s"))) {
+            ReadOperations operations = new ReadOperations(fixture.context, fixture, _ -> {});
+            var lookup =
+                    operations.multiGet("items", Map.of(), encodeBody("{'ids': ['0']}"), FreshnessDemand.NONE, _ -> {});
+            var searches = operations.multiSearch(
+                    "items", Map.of(), encodeBody("{}\n{'timeout': '10ms'}\n"), FreshnessDemand.NONE, _ -> {});
+
+            assertError(
+                    Json.MAPPER
+                            .readTree(searches.get(30, TimeUnit.SECONDS).body())
+                            .at("/responses/0"),
+                    504,
+                    "10 ms");
+            // A timeout during the rendering fails the future, and an earlier one is a response.
+            assertThat(lookup.thenApply(response -> new String(response.body(), UTF_8))
+                            .exceptionally(Throwable::toString)
+                            .get(30, TimeUnit.SECONDS))
+                    .contains("timeout of 1000 ms");
+        }
     }
 
     private static LongConsumer createReserver(long maxBytes) {

@@ -64,7 +64,9 @@ public final class QueryParser {
     /** Compiles {@code query}; null matches all documents. */
     public Query parseQuery(@Nullable JsonNode query) {
         try {
-            return query == null ? MatchAllDocsQuery.INSTANCE : parseClause(query, 1);
+            return query == null
+                    ? MatchAllDocsQuery.INSTANCE
+                    : fieldQueries.budget.getAnalysisBudget().callTask(() -> parseClause(query, 1));
         } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
             throw new ApiException(400, "query_shard_exception", "failed to create query: " + e.getMessage());
         } catch (IndexSearcher.TooManyClauses e) {

@@ -81,9 +81,13 @@ public final class TermSuggester {
     }
 
     public static List<TermSuggester> parseSuggesters(JsonNode json, Schema schema) {
+        QueryBudget budget = new QueryBudget();
+        return budget.getAnalysisBudget().callTask(() -> parseSuggesters(json, schema, budget));
+    }
+
+    private static List<TermSuggester> parseSuggesters(JsonNode json, Schema schema, QueryBudget budget) {
         JsonObjectReader suggest = new JsonObjectReader(json, "suggest", ERROR_TYPE);
         String sharedText = suggest.findString("text");
-        QueryBudget budget = new QueryBudget();
         List<TermSuggester> suggesters = new ArrayList<>();
         int tokenCount = 0;
         for (String name : suggest.listUnreadKeys()) {

@@ -4,7 +4,6 @@ import dev.tidemark.core.mapping.Analyzers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -35,13 +34,6 @@ final class TextAnalysis extends QueryBuilder {
 
     @Override
     protected @Nullable Query createFieldQuery(
-            Analyzer textAnalyzer, Occur operator, String fieldName, String text, boolean quoted, int slop) {
-        return budget.getAnalysisBudget()
-                .callTask(() -> Optional.ofNullable(analyzeText(textAnalyzer, operator, fieldName, text, quoted, slop)))
-                .orElse(null);
-    }
-
-    private @Nullable Query analyzeText(
             Analyzer textAnalyzer, Occur operator, String fieldName, String text, boolean quoted, int slop) {
         try (TokenStream tokens = new CountingFilter(textAnalyzer.tokenStream(fieldName, text))) {
             return createFieldQuery(tokens, operator, fieldName, quoted, slop);
