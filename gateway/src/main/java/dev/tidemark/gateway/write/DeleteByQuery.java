@@ -4,6 +4,8 @@ import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
@@ -47,6 +49,12 @@ final class DeleteByQuery {
             "ignore_throttled");
 
     private static final int PAGE_SIZE = 1000;
+    private static final long MAX_PAGE_BYTES = 8 << 20;
+
+    /** A hit is in a node's response, the page, that page's JSON tree and a delete. */
+    private static final long ID_COPY_COUNT = 4;
+
+    private static final long OVERHEAD_BYTES_PER_HIT = 1024;
     private static final long RETRY_DELAY_MILLIS = 200;
 
     /** Lets the snapshot outlast a pause of the gateway between two pages. */
@@ -76,12 +84,16 @@ final class DeleteByQuery {
             ReadOperations reads,
             WriteForwarder forwarder,
             WriteOptions options,
-            int maxResultWindow) {
+            Settings settings) {
         this.request = request;
         this.reads = reads;
         this.forwarder = forwarder;
         this.options = new WriteOptions(WriteOptions.Refresh.FALSE, options.timeout());
-        pageSize = Math.min(PAGE_SIZE, maxResultWindow);
+        long bytesPerHit = OVERHEAD_BYTES_PER_HIT + ID_COPY_COUNT * settings.get(CoreSettings.MAX_ID_BYTES);
+        pageSize = Math.clamp(
+                MAX_PAGE_BYTES / bytesPerHit, 1, Math.min(PAGE_SIZE, settings.get(CoreSettings.MAX_RESULT_WINDOW)));
+        // One reservation serves all pages, so that a lack of memory cannot end the request half-way.
+        request.reserveMemory(pageSize * bytesPerHit);
         indexName = request.getIndexName();
         snapshot = reads.createSnapshotSearch(indexName, options.timeout().plus(KEEP_ALIVE_MARGIN));
         ObjectNode json = request.parseBodyObject();
@@ -166,7 +178,6 @@ final class DeleteByQuery {
 
     /** Repeats a search that may succeed later. Before the first page, a 503 goes to the client, which has lost nothing. */
     private CompletableFuture<ReadResponse> readPage(FreshnessDemand demand, Executor workers, long deadlineNanos) {
-        // A page has at most PAGE_SIZE ids, and is released before the next one.
         return reads.searchSnapshot(snapshot, search, demand, _ -> {}).thenCompose(response -> {
             CompletableFuture<ReadResponse> result = CompletableFuture.completedFuture(response);
             boolean retryable = response.status() == 429 || (response.status() == 503 && batchCount > 0);

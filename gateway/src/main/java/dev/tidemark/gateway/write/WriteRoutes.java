@@ -5,7 +5,7 @@ import static dev.tidemark.gateway.http.Access.WRITE;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.config.GatewaySettings;
 import dev.tidemark.gateway.http.Access;
@@ -40,7 +40,7 @@ public final class WriteRoutes {
     private final RegionWaiter waiter;
     private final ReadOperations reads;
     private final ReadProtocol protocol;
-    private final int maxResultWindow;
+    private final Settings settings;
     private final EventLoop loop;
     private final Executor workers;
     private final WriteItemBuilder.Limits limits;
@@ -55,7 +55,7 @@ public final class WriteRoutes {
         this.waiter = waiter;
         this.reads = reads;
         this.protocol = new ReadProtocol(context.settings());
-        this.maxResultWindow = context.settings().get(CoreSettings.MAX_RESULT_WINDOW);
+        this.settings = context.settings();
         this.workers = workers;
     }
 
@@ -146,7 +146,7 @@ public final class WriteRoutes {
     private CompletableFuture<RestResponse> deleteByQuery(RestRequest request) {
         long startNanos = loop.getNanoTime();
         WriteOptions options = WriteOptions.parseOptions(request, defaultTimeout);
-        DeleteByQuery operation = new DeleteByQuery(request, reads, forwarder, options, maxResultWindow);
+        DeleteByQuery operation = new DeleteByQuery(request, reads, forwarder, options, settings);
         return operation
                 .deleteMatches(protocol.parseDemand(request), workers)
                 .thenCompose(lastSeqNo -> lastSeqNo == 0 || options.refresh() == WriteOptions.Refresh.FALSE

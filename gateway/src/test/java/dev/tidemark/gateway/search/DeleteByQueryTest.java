@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.http.Access;
 import java.io.IOException;
@@ -81,6 +82,14 @@ class DeleteByQueryTest {
                         .status())
                 .isEqualTo(200);
         assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 1);
+    }
+
+    @Test
+    void reservesTheMemoryOfAPageBeforeItDeletes(@TempDir Path directory) throws IOException {
+        server.close();
+        server = new SearchServer(index.fixture, directory, new HeapBudget(4 << 20, 1));
+        assertThat(deleteMatches("{'match_all': {}}").getText()).contains("http.memory_ratio");
+        assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT);
     }
 
     @Test

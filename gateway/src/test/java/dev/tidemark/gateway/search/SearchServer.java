@@ -66,6 +66,10 @@ final class SearchServer implements HomeClient, AutoCloseable {
     private final HttpServer server;
 
     SearchServer(SearchFixture fixture, Path directory) throws IOException {
+        this(fixture, directory, HeapBudget.computeBudget(List.of(Role.GATEWAY)));
+    }
+
+    SearchServer(SearchFixture fixture, Path directory, HeapBudget heap) throws IOException {
         this.fixture = fixture;
         files = new SecurityDirectory(directory);
         CertificateAuthority.openAuthority(files, "cluster")
@@ -86,7 +90,7 @@ final class SearchServer implements HomeClient, AutoCloseable {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 routes,
                 new Settings(Map.of("security.directory", directory.toString())),
-                HeapBudget.computeBudget(List.of(Role.GATEWAY)),
+                heap,
                 workers,
                 new SimpleMeterRegistry());
     }
