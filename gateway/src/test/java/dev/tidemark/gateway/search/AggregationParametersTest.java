@@ -109,4 +109,21 @@ class AggregationParametersTest {
                         .asString())
                 .isEqualTo("2024");
     }
+
+    /** At 15:30 UTC the clocks go from 02:00 to 02:30. */
+    @ParameterizedTest
+    @CsvSource({"calendar_interval, 01:00", "fixed_interval, 01:00 02:30"})
+    void startsACalendarHourOnlyAtAFullHour(String intervalKey, String expectedKeys) throws IOException {
+        try (SmallIndex times = new SmallIndex(
+                "",
+                "'time': {'type': 'date'}",
+                "{'time': '2024-10-05T15:00:00Z'}",
+                "{'time': '2024-10-05T15:45:00Z'}")) {
+            String search =
+                    "{'aggs': {'a': {'date_histogram': {'field': 'time', '%s': '1h', 'format': 'HH:mm', 'time_zone': 'Australia/Lord_Howe'}}}}"
+                            .formatted(intervalKey);
+            assertThat(String.join(" ", times.executeSearch(search).findValuesAsString("key_as_string")))
+                    .isEqualTo(expectedKeys);
+        }
+    }
 }

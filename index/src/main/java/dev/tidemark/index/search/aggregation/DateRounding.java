@@ -22,8 +22,15 @@ import java.util.stream.Stream;
  * @param intervalMillis the local duration of a bucket; approximate for months
  * @param originMillis a local time at which a bucket of fixed duration starts
  * @param offsetMillis shifts all buckets
+ * @param calendarHours whether a bucket starts only at a full hour, even after the clocks have skipped half of one
  */
-record DateRounding(int monthCount, long intervalMillis, long originMillis, long offsetMillis, ZoneRules rules) {
+record DateRounding(
+        int monthCount,
+        long intervalMillis,
+        long originMillis,
+        long offsetMillis,
+        ZoneRules rules,
+        boolean calendarHours) {
     private static final long DAY_MILLIS = 86_400_000;
     private static final long FIRST_MONDAY_MILLIS = 4 * DAY_MILLIS;
 
@@ -65,7 +72,8 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
                 intervalMillis,
                 calendarUnit.matches("week|1w") ? FIRST_MONDAY_MILLIS : 0,
                 parseOffset(parameters.getString("offset", "0")),
-                zone.getRules());
+                zone.getRules(),
+                calendarUnit.matches("hour|1h"));
     }
 
     private static long parseOffset(String text) {
@@ -111,7 +119,7 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
     }
 
     DateRounding removeOffset() {
-        return new DateRounding(monthCount, intervalMillis, originMillis, 0, rules);
+        return new DateRounding(monthCount, intervalMillis, originMillis, 0, rules, calendarHours);
     }
 
     long findNextStart(long start) {
@@ -147,8 +155,8 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
             return localStart - zoneMillis;
         }
         ZoneOffsetTransition previous = wholeDays ? null : rules.previousTransition(Instant.ofEpochMilli(millis + 1));
-        if (previous != null && previous.isOverlap()) {
-            // No bucket has started since the clocks went back, so the last one before that continues.
+        if (previous != null && (previous.isOverlap() || calendarHours)) {
+            // No bucket has started since the clocks changed, so the last one before that continues.
             return roundInZone(previous.getInstant().toEpochMilli() - 1);
         }
         // The clocks may have skipped that local time, repeated it, or changed since.
