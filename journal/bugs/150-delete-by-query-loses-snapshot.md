@@ -9,8 +9,7 @@ clients' points in time, opened 0.7 s apart, 17 got 404.
 newest were closed. One call that took over a second also ended a request.
 
 **Fix:** A node refuses the point of a `_delete_by_query` while a copy runs. The gateway repeats a page after that 429, and a
-later page after a 503, until `timeout`. **Still open:** clients' points are not delayed, so many that open in a row under
-heavy writes can be closed, and a newer request's point with them.
+later page after a 503, until `timeout`. Clients' points are covered by [56](056-scroll-closed-by-writes.md).
 
 **Tests:** `PinnedViewsTest.delaysALongRequestWhileACopyRuns`,
 `DeleteByQueryTest.repeatsAPageThatANodeRejectsOrDoesNotAnswer`; the script `search_delete_by_query_loses_snapshot`.

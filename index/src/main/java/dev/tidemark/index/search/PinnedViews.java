@@ -55,7 +55,7 @@ final class PinnedViews {
 
     private boolean copying;
 
-    /** Above {@code targetBytes}, memory segments are copied to disk. Above {@code maxBytes}, points are closed. */
+    /** Above {@code targetBytes}, memory segments are copied to disk. Above {@code maxBytes}, points are refused or closed. */
     record HeapLimits(long targetBytes, long maxBytes) {}
 
     private static final class Point {
@@ -105,8 +105,9 @@ final class PinnedViews {
             throw ApiException.rejected(
                     "an index node holds at most " + MAX_POINT_COUNT + " points in time and scrolls");
         }
-        // The gateway repeats this, which delays the request instead of ending it half-way.
-        if (point.requestScoped && request.keepAliveMillis() > MAX_UNDELAYED_KEEP_ALIVE.toMillis() && copying) {
+        // The gateway repeats the opening of such a point, so it can yield to the points of clients.
+        boolean canWait = point.requestScoped && request.keepAliveMillis() > MAX_UNDELAYED_KEEP_ALIVE.toMillis();
+        if (copying && (canWait || computeHeapBytes(listPoints(Duration.ZERO)) > limits.maxBytes())) {
             throw ApiException.rejected(
                     "an index node is still writing the memory segments of earlier points in time to disk");
         }
@@ -119,12 +120,12 @@ final class PinnedViews {
         points.put(request.id(), point);
     }
 
-    /** If the copies fail or fall behind, the newest points close, which lose the least work. The oldest always stays. */
+    /** If the copies fail or free too little, the newest points close, which lose the least work. The oldest always stays. While copies run, the refusal of new points bounds the heap. */
     synchronized void closeExpiredPoints() {
         long nowNanos = nanoClock.getAsLong();
         closePoints(point -> nowNanos - point.openedNanos > point.lifetimeNanos);
         List<Point> counted = listPoints(COPY_GRACE_PERIOD);
-        while (counted.size() > 1 && computeHeapBytes(counted) > limits.maxBytes()) {
+        while (!copying && counted.size() > 1 && computeHeapBytes(counted) > limits.maxBytes()) {
             Point newest = counted.removeLast();
             LOG.warn(
                     "Closing the point in time at seq_no {}: the points hold over {} bytes of heap",

@@ -214,6 +214,25 @@ class PinnedViewsTest implements ShardViews {
         assertThat(views.updatePoint(request).shards()).containsExactly(SHARD);
     }
 
+    @Test
+    void refusesNewPointsInsteadOfClosingOpenOnesWhileCopiesFallBehind() throws IOException {
+        List<Runnable> copyTasks = new ArrayList<>();
+        copyExecutor = copyTasks::add;
+        openPoint(1);
+        openPoint(2);
+        while (watermark < 20) {
+            addDocument();
+        }
+        advanceClock(PinnedViews.EXPIRY_INTERVAL);
+        advanceClock(PinnedViews.COPY_GRACE_PERIOD);
+        assertThat(views.updatePoint(new PointInTimeRequest(2, 1, List.of(), 0, false, null))
+                        .shards())
+                .containsExactly(SHARD);
+        assertThatThrownBy(() -> openPoint(3)).hasMessageContaining("still writing");
+        copyTasks.getFirst().run();
+        openPoint(3);
+    }
+
     private void flushDocument() throws IOException {
         watermark++;
         writer.applyRecord(
