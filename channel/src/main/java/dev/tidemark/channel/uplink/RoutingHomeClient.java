@@ -13,9 +13,7 @@ import dev.tidemark.transport.RoleContext;
 import java.net.NoRouteToHostException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +30,6 @@ public final class RoutingHomeClient implements HomeClient {
     /** No heartbeat covers the later hops of a routed call, so one that takes this long is accompanied by probes. */
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(700);
 
-    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
-
     /**
      * While no leader is known, at most one request that cannot be resent leaves per interval. Retrying every waiting
      * write would fill the log nodes' network and CPU just when a new leader needs them (journal/failover.md).
@@ -43,7 +39,7 @@ public final class RoutingHomeClient implements HomeClient {
     private final RoleContext context;
     private final AtomicLong lastDiscoveryNanos;
     private volatile String presumedLeader = "";
-    private final Map<Address, CompletableFuture<Boolean>> runningProbes = new ConcurrentHashMap<>();
+    private final LeaderProber prober;
 
     /** The way through a follower to a leader that is not responsive directly. */
     private volatile @Nullable Address followerRoute;
@@ -54,6 +50,7 @@ public final class RoutingHomeClient implements HomeClient {
 
     public RoutingHomeClient(RoleContext context) {
         this.context = context;
+        prober = new LeaderProber(context);
         lastDiscoveryNanos = new AtomicLong(context.loop().getNanoTime() - DISCOVERY_INTERVAL_NANOS);
     }
 
@@ -100,22 +97,6 @@ public final class RoutingHomeClient implements HomeClient {
             return false;
         }
         return nowNanos - sinceNanos > context.loop().scaleTimeout(LivenessTimeouts.HOME_ROUTE_TIMEOUT.toNanos());
-    }
-
-    /** Returns whether {@code target} answers as the leader. Concurrent callers share one probe. */
-    private CompletableFuture<Boolean> probeLeader(Address target) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        CompletableFuture<Boolean> running = runningProbes.putIfAbsent(target, result);
-        if (running != null) {
-            return running;
-        }
-        var _ = context.endpoint()
-                .call(target, Lane.CONTROL, new CommitProbe(), PROBE_TIMEOUT)
-                .whenComplete((_, failure) -> {
-                    runningProbes.remove(target);
-                    result.complete(failure == null);
-                });
-        return result;
     }
 
     private boolean tryAdmitWrite() {
@@ -206,7 +187,7 @@ public final class RoutingHomeClient implements HomeClient {
             EventLoop.Timer timer = context.loop()
                     .schedulePeriodically(
                             PROBE_INTERVAL,
-                            () -> probeLeader(target).thenAccept(leads -> {
+                            () -> prober.probeLeader(target).thenAccept(leads -> {
                                 if (!leads) {
                                     watched.completeExceptionally(new CallException(
                                             "it does not answer as the leader through " + target.via(), true));
@@ -244,7 +225,7 @@ public final class RoutingHomeClient implements HomeClient {
                 // The probe keeps requests away from a leader that has failed, which the follower has yet to notice.
                 if (!context.endpoint().isResponsive(hint) && context.endpoint().isResponsive(node)) {
                     Address route = new Address(hint, Role.LOG, List.of(node));
-                    probeLeader(route).thenAccept(leads -> {
+                    prober.probeLeader(route).thenAccept(leads -> {
                         if (leads) {
                             followerRoute = route;
                         }

@@ -119,6 +119,22 @@ class RoutingHomeClientTest {
         assertThat(write).isCompletedExceptionally();
     }
 
+    /** The route has two hops, so its round trip is four times {@code hopDelayMs}. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 1000})
+    void adaptsToARouteThatIsSlowerThanTheProbeTimeout(int hopDelayMs) {
+        channel.cutLinks("eu", "home");
+        client.setRouteToHome(List.of("asia-1"));
+        assertThat(runUntilDone(callLeader(true), 1000)).isCompleted();
+        channel.network.setWanDelay(Duration.ofMillis(hopDelayMs));
+
+        CompletableFuture<?> first = client.callLeader(Lane.CONTROL, new CommitProbe(), true, Duration.ofSeconds(15));
+        assertThat(runUntilDone(first, 15_000)).isCompleted();
+        for (int writeCount = 0; writeCount < 10; writeCount++) {
+            assertThat(runUntilDone(callLeader(false), 4L * hopDelayMs + 100)).isCompleted();
+        }
+    }
+
     @Test
     void reachesTheLeaderThroughAFollower() {
         channel.network.setPartition((from, to) -> List.of(from, to).containsAll(List.of("eu-index", "home-3")));
