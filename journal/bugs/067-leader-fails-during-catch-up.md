@@ -1,5 +1,7 @@
 # 67. The leader fails while a follower catches up
 
+**Partly fixed:** saved writes stay visible, but new ones still wait.
+
 **Found by** the fault campaign; an independent model tester of clients' histories wrote its script.
 
 **How it showed.** A follower lacked 500 MB when the leader was killed. No write was saved, and the last saved ones
@@ -8,16 +10,21 @@ stayed invisible, for 6 to 12 s.
 **Cause.** A new leader commits nothing, not even a tick, until a majority holds its whole log. Of the two remaining
 nodes, one must first copy its backlog.
 
-**Fix.** **Not fixed**, and nothing was built. The options:
+**Fix.** While the followers that answer are a majority and the current ones are not (`FollowerLagTracker`), the leader acknowledges a write only after a tick has followed
+it, and one more entry has committed. That entry tells the current follower that the tick is committed, so it feeds the regions without a leader.
 
-- Confirming a new write sooner would leave it, or the entries before it, on one disk. No loss comes first.
-- The backlog has no bound that writers could be held to: a paused follower must not stop writes.
-- Confirming a write only with its tick would address the invisible writes, but not the outage. It adds up to a tick
-  interval to every write, and the survivor may still not know that the tick is committed.
+This had been rejected twice, because waiting for the tick slows every write, and because the follower might not know of the tick's commit. The first objection goes
+once the wait applies only during a catch-up, and the second with the further entry.
+
+**Tests.** `DelayedFailoverTest`, `FollowerLagTrackerTest`, and `history_known04_leader_fails_during_catch_up.py --lag-only`: a saved write was invisible for 8.2 s before, and for 0.1 s after.
+
+**Cost.** Up to a tick interval and one commit more for each write during a follower's catch-up, so a client that sends one write at a time saves about ten a second then. Not measured.
+
+**What remains.** New writes waited for 8.7 s in that run, so the script without its option still fails. With three log nodes and Raft, no fix is possible:
+
+- A new write must reach both remaining disks, and Raft appends it to the lagging one only after its backlog. Confirming it sooner would leave it on one disk.
+- Bounding the backlog would stop all writes whenever one follower is paused.
 - A faster copy shortens the gap without bounding it.
 
-With five log nodes, the three that are current form a majority without the lagging one.
-
-**Tests.** `history_known04_leader_fails_during_catch_up.py` shows it. It was not run again after the other fixes.
-
-**Cost.** None.
+With five log nodes, the three that are current form a majority without the lagging one. If the lagging follower has not yet answered the leader when that fails, two of three
+nodes are down at once, and the last 100 ms of writes wait for the majority too. Covering that would slow every write for as long as a node is dead.

@@ -1,10 +1,11 @@
 """BR-02, FT-03: if the leader fails while a follower catches up, saved writes stay invisible for over 3 s.
 
 A follower is paused during a load of 500 MB. It resumes, and 0.5 s later the leader is killed under 100 writes/s.
---control waits for health green before the kill.
+--control waits for health green before the kill. --lag-only does not judge how long new writes wait.
 """
 
 import signal
+import sys
 import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request
@@ -52,7 +53,7 @@ def reproduce() -> list[str]:
         )
         summary = f"no write was acknowledged for {outage:.1f} s, and a saved write was invisible for {lag:.1f} s"
         print(summary)
-        return [summary] if max(outage, lag) > 3 else []
+        return [summary] if lag > 3 or (outage > 3 and "--lag-only" not in sys.argv) else []
 
 
 run_reproduction(reproduce)

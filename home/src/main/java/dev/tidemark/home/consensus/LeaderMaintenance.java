@@ -25,6 +25,7 @@ final class LeaderMaintenance {
     private final MemberIncarnations incarnations;
     private final Duration majorityTimeout;
     private final LeaderConnectivity connectivity;
+    private final FollowerLagTracker followerLag = new FollowerLagTracker();
     private CompletableFuture<?> resignation = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
     private long lastPollNanos;
@@ -34,6 +35,8 @@ final class LeaderMaintenance {
 
     /** The nodes that no member listed in the last round of this term, during which no change was in progress. */
     private volatile Set<String> formerMembers = Set.of();
+
+    private volatile boolean failoverDelayed;
 
     LeaderMaintenance(RoleContext context, StateMachineDriver driver, MemberIncarnations incarnations) {
         this.context = context;
@@ -48,6 +51,11 @@ final class LeaderMaintenance {
     /** Thread-safe. */
     boolean hasLeftGroup(String node) {
         return formerMembers.contains(node);
+    }
+
+    /** Thread-safe. */
+    boolean isFailoverDelayed() {
+        return failoverDelayed;
     }
 
     void checkLeadership(RatisMember member) {
@@ -67,6 +75,7 @@ final class LeaderMaintenance {
             return;
         }
         formerMembers = Set.of();
+        failoverDelayed = false;
         if (member.isLeader(lastLedTerm) && resignation.isDone()) {
             // The term accepts no more appends, so only an election lets writes continue.
             resignation = member.resignLeadership(
@@ -93,6 +102,8 @@ final class LeaderMaintenance {
                                     round.findAnswer(context.node().name()).isPresent()
                                             ? collectFormerMembers(topology, round)
                                             : Set.of();
+                            failoverDelayed = followerLag.pollFailoverDelayed(
+                                    context.node().name(), logNodes.size(), round);
                             successors = connectivity.pollSuccessors(
                                     context.node().name(), round, context.loop().getNanoTime());
                             if (!successors.isEmpty()) {

@@ -124,6 +124,10 @@ final class MemberSupervisor implements LogRecovery.Listener {
         return leaderMaintenance.hasLeftGroup(node);
     }
 
+    boolean isFailoverDelayed() {
+        return leaderMaintenance.isFailoverDelayed();
+    }
+
     void rejoinAsEmpty(String reason) {
         runStep(() -> {
             unsavedDamage = reason;

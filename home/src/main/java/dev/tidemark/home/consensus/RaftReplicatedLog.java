@@ -135,6 +135,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isFailoverDelayed() {
+        return supervisor.isFailoverDelayed();
+    }
+
+    @Override
     public void rejoinAsEmpty(String reason) {
         driver.suspendState();
         supervisorLoop.execute(() -> supervisor.rejoinAsEmpty(reason));

@@ -46,6 +46,11 @@ public interface ReplicatedLog extends AutoCloseable {
         return true;
     }
 
+    /** Returns whether this leader's successor could commit nothing until a follower has copied a backlog. */
+    default boolean isFailoverDelayed() {
+        return false;
+    }
+
     /**
      * Stops using this node's log and state, durably, and rejoins the group as a new member. The state is cleared only
      * once a leader is known to exist. For a corrupt state.

@@ -92,6 +92,7 @@ public final class Proposer {
     private final Map<Long, Long> lastWriteSeqNosByIndexId = new HashMap<>();
     private Duration batchInterval = Duration.ZERO;
     private Proposal open;
+    private CompletableFuture<Proposal> nextTickProposal = new CompletableFuture<>();
     private Catalog catalog;
     private Tick tick;
     private long nextSeqNo;
@@ -229,6 +230,15 @@ public final class Proposer {
         return open.committed;
     }
 
+    /**
+     * As {@link #awaitCommit()}, but completes only when a majority knows that a tick after the records is committed.
+     * The regions can then show them without a leader. Followers learn of a commit with the next entry.
+     */
+    CompletableFuture<@Nullable Void> awaitTickOnFollowers() {
+        return (hasRecordsAfterTick() ? nextTickProposal.thenCompose(proposal -> proposal.committed) : awaitCommit())
+                .thenCompose(_ -> awaitCommit());
+    }
+
     /** Ticks after the records proposed so far, without waiting for the whole tick interval. */
     public void requestTick() {
         if (!stopped && hasRecordsAfterTick()) {
@@ -261,6 +271,7 @@ public final class Proposer {
         appended.forEach(proposal -> proposal.committed.completeExceptionally(failure));
         unappended.forEach(proposal -> proposal.committed.completeExceptionally(failure));
         open.committed.completeExceptionally(failure);
+        nextTickProposal.completeExceptionally(failure);
     }
 
     private void addRecord(LogRecord record) {
@@ -319,6 +330,8 @@ public final class Proposer {
             tickNanos = sealNanos;
             tickRequested = false;
             addRecord(tick);
+            nextTickProposal.complete(open);
+            nextTickProposal = new CompletableFuture<>();
         } else if (hasRecordsAfterTick()) {
             scheduleSeal(computeTickDeadlineNanos());
         }

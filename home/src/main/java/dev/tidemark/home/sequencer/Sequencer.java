@@ -340,7 +340,9 @@ public final class Sequencer {
         if (request.isTickRequested()) {
             proposer.requestTick();
         }
-        proposer.awaitCommit().thenRun(() -> {
+        CompletableFuture<@Nullable Void> saved =
+                term.log().isFailoverDelayed() ? proposer.awaitTickOnFollowers() : proposer.awaitCommit();
+        saved.thenRun(() -> {
             recordLatency(totalLatency, request);
             unanswered.remove(request);
             addPendingBytes(-request.getByteCount());

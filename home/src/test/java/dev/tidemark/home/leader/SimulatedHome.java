@@ -77,6 +77,12 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** While true, the log refuses new entries and commits those that it has, as before a handover. */
     boolean draining;
 
+    /** While true, a follower is catching up. */
+    boolean failoverDelayed;
+
+    /** The last tick that was committed when the newest committed entry was appended, so that a follower knows of it. */
+    long followerTickSeqNo;
+
     /** While true, every lookup fails. */
     boolean storeFailed;
 
@@ -249,6 +255,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         assertThat(payload.length).isLessThanOrEqualTo(MAX_PAYLOAD_BYTES);
         Append append = new Append(payload, new CompletableFuture<>());
         uncommitted.addLast(append);
+        long tickSeqNo = applied.tick().seqNo();
+        append.committed().thenRun(() -> followerTickSeqNo = tickSeqNo);
         runLater(5, () -> {
             while (!isolated && !append.committed().isDone()) {
                 Append first = uncommitted.removeFirst();
@@ -345,6 +353,11 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     @Override
     public boolean hasLeftGroup(String node) {
         return formerMembers.contains(node);
+    }
+
+    @Override
+    public boolean isFailoverDelayed() {
+        return failoverDelayed;
     }
 
     @Override
