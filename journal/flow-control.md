@@ -1,7 +1,8 @@
 # Flow control
 
-2027-01-08. **Decision:** a window on each region's backlog, in five named states. Flow control protects a region from *more* load, and
-does not slow established writers for a region that has a fault. The last section has this design; those before it are its history.
+2027-01-08. **Decision:** a window on each region's backlog, in five named states. Writers follow any connected region that is faster than
+`write.min_rate`, and are not slowed for an outage. The sections are the design's history. Bugs [75](bugs/075-slow-second-copy.md), [78](bugs/078-flow-control-turned-off.md),
+[82](bugs/082-burst-after-gateway-pause.md) and [84](bugs/084-slow-region-holds-nobody-back.md) continue it, and reverse the last section's trade.
 
 ## The problem
 

@@ -51,7 +51,7 @@ final class RegionRateLimit {
     enum State {
         /** The region sends no reports. It does not lower the write rate, and soon does not limit it. */
         UNREACHABLE,
-        /** The region has returned with a backlog. Only additional load waits, unless it would never catch up. */
+        /** The region has returned with a backlog. It does not lower the write rate, unless it would never catch up. */
         RECOVERING,
         /** The region keeps up. The rate can rise to about three times the highest that it has recently drained. */
         CURRENT,
@@ -127,9 +127,7 @@ final class RegionRateLimit {
         if (returned) {
             history = new DrainHistory();
             enterState(State.RECOVERING, time);
-            if (Double.isFinite(latest.time())) {
-                setBaselineRate(writeRate);
-            }
+            setBaselineRate(Math.max(baselineRate, writeRate));
         }
         if (returned || progress.backlogCost() == 0 || progress.drainedCost() > history.getDrainedCost()) {
             history.addAdvance(time, progress.drainedCost());
@@ -143,7 +141,7 @@ final class RegionRateLimit {
             enterState(next, time);
         }
         updateEstimates(drainRate, writeRate, elapsed);
-        limit = computeLimit(drainRate);
+        limit = isRecoveringFromOutage() ? Double.POSITIVE_INFINITY : computeLimit(drainRate);
     }
 
     private State selectState(double writeRate) {
@@ -156,11 +154,11 @@ final class RegionRateLimit {
             return stalled || isBelowMinimumRate(sample.getRate()) ? State.IMPAIRED : State.SATURATED;
         }
         if (state == State.SATURATED) {
-            // One low sample must not release the writers of a region that is little faster than the minimum rate.
+            // An overloaded replica advances in steps of seconds, so one long step must not release the writers.
             double trendSeconds = Math.min(TREND_WINDOW_SECONDS, SAMPLE_SECONDS + getStateSeconds());
-            double drainRate = Math.max(
-                    sample.getRate(), history.getLastInterval(trendSeconds).getRate());
-            return isBelowMinimumRate(stalled ? 0 : drainRate) ? State.IMPAIRED : State.SATURATED;
+            return isBelowMinimumRate(history.computeRate(latest.time() - trendSeconds, latest.time()))
+                    ? State.IMPAIRED
+                    : State.SATURATED;
         }
         // A sample that began before this state contains the outage, and says nothing about the present speed.
         if (stalled || sample.startTime() < stateStartTime || sample.getSeconds() < SAMPLE_SECONDS) {
@@ -215,7 +213,14 @@ final class RegionRateLimit {
         }
         if (currentSeconds >= TREND_WINDOW_SECONDS) {
             setBaselineRate(latest.drainedWriteRate());
+        } else if (isRecoveringFromOutage()) {
+            setBaselineRate(writeRate);
         }
+    }
+
+    /** A younger backlog may be that of a saturated region under a new leader. */
+    private boolean isRecoveringFromOutage() {
+        return state == State.RECOVERING && latest.backlogAgeSeconds() > TREND_WINDOW_SECONDS;
     }
 
     private double computeLimit(double drainRate) {
@@ -233,7 +238,13 @@ final class RegionRateLimit {
         double baselineLimit = RATE_TOLERANCE_RATIO * baselineRate;
         return switch (state) {
             case UNREACHABLE -> Double.POSITIVE_INFINITY;
-            case CURRENT, SATURATED -> Math.max(backlogLimit, sample.getRate() > baselineLimit ? baselineLimit : 0);
+            case CURRENT, SATURATED ->
+                Math.max(
+                        backlogLimit,
+                        history.computeRate(Math.min(sample.startTime(), latest.time() - SAMPLE_SECONDS), latest.time())
+                                        > baselineLimit
+                                ? baselineLimit
+                                : 0);
             case RECOVERING, IMPAIRED ->
                 Math.max(
                         backlogLimit,

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The latest report of every relay in this term, combined by region. Confined to the term's event loop. */
@@ -26,11 +27,14 @@ final class RegionMonitor {
 
     private record Report(RegionStatus status, long nanoTime) {}
 
+    private record ShardPosition(long seqNo, long nanoTime) {}
+
     private final EventLoop loop;
     private final long startNanos;
     private final Duration recentReportAge;
     private final Duration unreachableTimeout;
     private final Map<String, Map<String, Report>> reportsByRegion = new HashMap<>();
+    private final Map<String, Map<ShardId, ShardPosition>> shardPositionsByRegion = new HashMap<>();
 
     RegionMonitor(EventLoop loop) {
         this.loop = loop;
@@ -85,10 +89,21 @@ final class RegionMonitor {
 
     /**
      * Returns the position that every serving shard has applied on its most advanced replica, so that one slow or
-     * paused replica does not count. Neither does a shard that is being backfilled, is opening, or has no live replica.
+     * paused replica does not count. Neither does a shard that is being backfilled, is opening, or has had no live
+     * replica for as long as makes a region unreachable.
      */
     long getAppliedSeqNo(String region, Catalog catalog) {
-        return collectShardPositions(region, catalog).values().stream()
+        long nowNanos = loop.getNanoTime();
+        Map<ShardId, ShardPosition> positions = shardPositionsByRegion.computeIfAbsent(region, _ -> new HashMap<>());
+        collectShardPositions(region, catalog)
+                .forEach((shard, seqNo) -> positions.put(shard, new ShardPosition(seqNo, nowNanos)));
+        Predicate<ShardId> serving = createServingFilter(region, catalog);
+        positions
+                .entrySet()
+                .removeIf(entry -> !serving.test(entry.getKey())
+                        || nowNanos - entry.getValue().nanoTime() > unreachableTimeout.toNanos());
+        return positions.values().stream()
+                .map(ShardPosition::seqNo)
                 .filter(seqNo -> seqNo > 0)
                 .reduce(Long.MAX_VALUE, Math::min);
     }
@@ -161,19 +176,14 @@ final class RegionMonitor {
 
     /** Returns the applied position of each serving replica, by shard and node, or -1 for one that is backfilling. */
     private Map<ShardId, Map<String, Long>> collectReplicaPositions(String region, Catalog catalog) {
-        Map<Long, Integer> activeGenerations = new HashMap<>();
-        catalog.indexes()
-                .forEach(index -> activeGenerations.put(
-                        index.id(), index.getActiveGeneration(region).number()));
+        Predicate<ShardId> serving = createServingFilter(region, catalog);
         Map<ShardId, Map<String, Long>> positions = new HashMap<>();
         for (Report report : listUsableReports(region, recentReportAge)) {
             report.status()
                     .replicas()
                     .forEach((node, replicas) -> replicas.stream()
-                            .filter(replica -> replica.state() != ReplicaStatus.State.FAILED
-                                    && replica.shard().generation()
-                                            == activeGenerations.getOrDefault(
-                                                    replica.shard().indexId(), 0))
+                            .filter(replica ->
+                                    replica.state() != ReplicaStatus.State.FAILED && serving.test(replica.shard()))
                             .forEach(replica -> positions
                                     .computeIfAbsent(replica.shard(), _ -> new HashMap<>())
                                     .merge(
@@ -184,6 +194,14 @@ final class RegionMonitor {
                                             Math::max)));
         }
         return positions;
+    }
+
+    private static Predicate<ShardId> createServingFilter(String region, Catalog catalog) {
+        Map<Long, Integer> activeGenerations = new HashMap<>();
+        catalog.indexes()
+                .forEach(index -> activeGenerations.put(
+                        index.id(), index.getActiveGeneration(region).number()));
+        return shard -> shard.generation() == activeGenerations.getOrDefault(shard.indexId(), 0);
     }
 
     private @Nullable Long computeLagMs(Collection<Report> reports) {

@@ -42,6 +42,8 @@ class FlowControlTest {
     private double regionCapacity;
     private boolean connected = true;
     private boolean reporting = true;
+    private boolean replicasReported = true;
+    private boolean progressReported = true;
     private List<ReplicaStatus> openingReplicas = List.of();
     private int receivedBatchCount;
     private int appliedBatchCount;
@@ -187,6 +189,25 @@ class FlowControlTest {
 
         assertThat(maxLatencyMs).isLessThan(MAX_DETECTION_DELAY_MS);
         assertThat(getLagMs()).isLessThan(1_000);
+        maxLatencyMs = 0;
+        runLoad(3_000, 2);
+        assertThat(maxLatencyMs).isLessThan(100);
+    }
+
+    @Test
+    void recoversSoonAfterRegionHasRunAtATenthOfTheWriteRate() {
+        regionCapacity = 6_000;
+        runLoad(3_000, 20);
+        regionCapacity = 300;
+        runLoad(3_000, 7);
+        regionCapacity = 6_000;
+        runLoad(3_000, 7);
+
+        assertThat(maxLagMs).isLessThan(7_000);
+        assertThat(getLagMs()).isLessThan(1_000);
+        maxLatencyMs = 0;
+        runLoad(3_000, 2);
+        assertThat(maxLatencyMs).isLessThan(100);
     }
 
     @ParameterizedTest
@@ -250,10 +271,13 @@ class FlowControlTest {
         regionCapacity = remainingCapacity;
         runLoad(3_000, 15);
         regionCapacity = 6_000;
-        runLoad(3_000, 18);
+        runLoad(3_000, 3);
+        assertThat(maxLatencyMs).isLessThan(MAX_DETECTION_DELAY_MS);
+        maxLatencyMs = 0;
+        runLoad(3_000, 15);
 
         assertThat(rejectedCount).isZero();
-        assertThat(maxLatencyMs).isLessThan(MAX_DETECTION_DELAY_MS);
+        assertThat(maxLatencyMs).isLessThan(100);
         assertThat(getLagMs()).isLessThan(1_000);
     }
 
@@ -263,6 +287,9 @@ class FlowControlTest {
         runLoad(500, 10);
         regionCapacity = 100;
         runLoad(500, 30);
+        assertThat(maxLatencyMs)
+                .as("until the backlog equals 6 s of write.min_rate")
+                .isLessThan(6_000);
         maxLatencyMs = 0;
         runLoad(500, 50);
         runLoad(3_000, 5);
@@ -392,6 +419,49 @@ class FlowControlTest {
         assertThat(getLagMs()).isLessThan(1_000);
     }
 
+    @Test
+    void doesNotSlowWritersThatWereIdleWhenTheRegionReturned() {
+        regionCapacity = 4_000;
+        runLoad(3_000, 15);
+        connected = false;
+        runLoad(3_000, 30);
+        runLoad(0, 6);
+        connected = true;
+        regionCapacity = 1_000;
+        runLoad(0, 1);
+        maxLatencyMs = 0;
+        runLoad(3_000, 20);
+
+        assertThat(maxLatencyMs).isLessThan(100);
+    }
+
+    @Test
+    void keepsLimitingAnOverloadWhileTheOnlyCopyIsMissingFromTheReports() {
+        regionCapacity = 1_500;
+        runLoad(0, 1);
+        runLoad(6_000, 15);
+        replicasReported = false;
+        runLoad(6_000, 2);
+        replicasReported = true;
+        runLoad(6_000, 15);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+    }
+
+    @Test
+    void keepsHoldingSteadyWritersThroughALongStepOfASlowRegion() {
+        regionCapacity = 6_000;
+        runLoad(3_000, 15);
+        regionCapacity = 1_000;
+        runLoad(3_000, 2);
+        progressReported = false;
+        runLoad(3_000, 3);
+        progressReported = true;
+        runLoad(3_000, 10);
+
+        assertThat(maxLagMs).isLessThan(3_000);
+    }
+
     private void startBulkLoaders(int loaderCount, List<WriteOperation> operations) {
         for (int loader = 0; loader < loaderCount; loader++) {
             sendWrites(operations, () -> startBulkLoaders(1, operations));
@@ -423,7 +493,7 @@ class FlowControlTest {
             home.simulation.runFor(Duration.ofNanos(STEP_NANOS));
             advanceRegion();
             maxLagMs = Math.max(maxLagMs, getLagMs());
-            reportedSeqNo = step % progressStepCount == 0 ? appliedTickSeqNo : reportedSeqNo;
+            reportedSeqNo = progressReported && step % progressStepCount == 0 ? appliedTickSeqNo : reportedSeqNo;
             if (connected && reporting && step % 7 == 0) {
                 RegionReport report = createReport();
                 home.simulation.schedule(oneWayNanos, () -> home.send(report));
@@ -465,7 +535,8 @@ class FlowControlTest {
                 List.of(createReplica(0)),
                 "eu-3",
                 openingReplicas);
-        return new RegionReport(new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, replicas, List.of()));
+        return new RegionReport(new RegionStatus(
+                "eu", "eu-1", Tick.ZERO, null, Map.of(), link, replicasReported ? replicas : Map.of(), List.of()));
     }
 
     private ReplicaStatus createReplica(long appliedSeqNo) {
