@@ -13,7 +13,7 @@ exceeded 5/32, which also happened when points merely opened faster than they we
 answers 429 to a new point above 5/32. It closes the newest only if the copies fail or free too little, and never the last one.
 
 **Tests:** `PinnedViewsTest`; the scripts `clients_scroll_closed_by_writes`, `search_many_points_closed_under_writes` and
-`search_concurrent_scrolls_under_writes`, which checks the hits and scores of eight overlapping scrolls.
+`search_concurrent_scrolls_under_writes`, which checks the hits and scores of eight overlapping scrolls. Before the refusal, the one run of the second script ended in its set-up, with a 429 for a nearly full heap, so only the unit test showed the closing.
 
 **Cost:** One extra flush per shard and point under heavy writes, on one thread; not measured. Until that ends, points can
 exceed their share of the heap budget, and a client may have to repeat the opening of one: in one run with 30 points, 24 shards and constant bulks on five cores, for up to 94 s.

@@ -3,6 +3,7 @@
 A point may be refused with 429, and must then open within 120 s. --control omits the bulks.
 """
 
+import json
 import random
 import threading
 import time
@@ -34,10 +35,12 @@ def reproduce() -> list[str]:
 
         def write_until_stopped() -> None:
             while not IS_CONTROL and not stopped.is_set():
-                index.write_documents(
-                    (number, {"text": " ".join(generator.choices(WORDS, k=100))})
+                lines = [
+                    json.dumps(line) + "\n"
                     for number in generator.sample(range(30_000), 2000)
-                )
+                    for line in ({"index": {"_id": str(number)}}, {"text": " ".join(generator.choices(WORDS, k=100))})
+                ]
+                send_checked("POST", f"{index.url}/_bulk", "".join(lines))
 
         writer = executor.submit(write_until_stopped)
         try:
