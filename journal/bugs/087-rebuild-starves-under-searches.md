@@ -14,4 +14,4 @@ that applies live writes more slowly than they arrive never becomes ready.
 **Cost:** An overloaded node gives that share to the rebuild, and so refuses more searches until it ends; not measured at the peak load. Only more CPU
 avoids those refusals. A layout whose live writes need more than half of a busy node's cores still cannot catch up.
 
-**Tried in vain:** The first script's searches were so slow that 99% got 429, which emptied the queue often enough for the rebuild to creep on.
+**Tried in vain:** The first script's searches were so slow that 99% got 429. Lighter ones, of which none is refused, show the same stall.

@@ -7,6 +7,7 @@ Needs root, for a tmpfs of 100 MB under one index node of a remote region. The s
 The control has a volume of 400 MB.
 """
 
+import re
 import sys
 import time
 
@@ -55,7 +56,10 @@ def reproduce() -> list[str]:
             wait_until(lambda: get_rebuild_state(home_url, "listings", REGION) in ("active", "failed"), 150)
             status = get_rebuild_status(home_url, "listings")
             state = status["regions"][REGION]["state"]
-            deletion_count = cluster.read_log(node).count("does not serve and is deleted")
+            generations = re.findall(r"Shard \d+-(\d+)-0 does not serve and is deleted", cluster.read_log(node))
+            print(f"generations of the deleted replicas: {generations}")
+            # After the cutover, the node also deletes the retained generation 1, which is counted separately.
+            deletion_count = max(generations.count("1"), generations.count("2"))
             summary = f"{node} has deleted its replica {deletion_count} times; {status}"
             print(summary)
             is_expected = state == "active" if IS_COPY or IS_CONTROL else node in status.get("error", "")
