@@ -42,3 +42,24 @@ restore that had lost nothing (`readpoint_dead_relay_blocks_restored_region.py`)
 
 **Limit.** If every disk that knew the later writes is lost, nothing can object. And a home on rolled-back disks opens an epoch like any other, so there the same
 three faults still suffice. To the two relays, that run equals one without a loss, in which they must resume.
+
+## A region met `min_watermark` with a lost history
+
+**How it showed.** Home started empty while a region was cut off. A get there with the `_seq_no` of a new write returned 404 instead of 412.
+
+**Cause.** The new history repeated the positions of the lost one. Neither side can know: to home, rolled-back disks after a reboot equal a power loss.
+
+**Fix.** Home need not know. A leader that has applied no new write since its start lets its first write continue at the wall clock's microseconds, unless every region has reported
+that it follows this history (`LostHistoryGuard`). One catalog's batch covers the unused positions, so no region meets a gap.
+
+**Tests.** `LostHistoryGuardTest`, `operator_min_watermark_met_by_lost_history.py` and `operator_min_watermark_after_rollback.py`.
+
+**Cost.** `_seq_no` can jump to about 1.8e15 without any loss, as after a restart of all log nodes under writes. Such positions take a few more bytes; not measured.
+A region whose lost history has that jump, and that is cut off during a re-seed before any write, needs a second re-seed.
+
+**Rejected.** Starting every cluster at the clock: programs use a large constant as a position that is never reached. Skipping at every election: replicas
+choose between a copy and a replay by the distance of positions. Asking home at each read would end reads during a cut.
+
+**What remains.** A restore or a re-seed adds 10^12 positions, which is 12 days of that clock. If home is lost again that soon after a jump, or its clock is set back,
+the lost history is ahead (`--ahead-of-clock`, expected to fail). A smaller skip above the clock's range would close the first case, and was not tried. Without a clock, an
+empty home has no way to exceed an unknown position.

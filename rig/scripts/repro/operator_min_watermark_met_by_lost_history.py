@@ -1,9 +1,10 @@
 """OP-04: a region that has not reached an emptied home meets `min_watermark` with the history that home has lost.
 
-With --control home keeps its disks.
+With --control home keeps its disks. With --ahead-of-clock, the lost history has positions above the wall clock's microseconds.
 """
 
 import shutil
+import sys
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request
 from operator_support import (
@@ -11,10 +12,20 @@ from operator_support import (
     create_index,
     kill_nodes,
     refresh_region,
+    run_reseed,
     start_nodes,
     wait_for_leader,
+    wait_for_mismatch,
     write_bulk,
 )
+
+
+def restart_home(cluster: Cluster, emptied_nodes: list[str]) -> None:
+    kill_nodes(cluster, LOG_NODES)
+    for node in emptied_nodes:
+        shutil.rmtree(cluster.directory / "data" / node)
+    start_nodes(cluster, LOG_NODES)
+    wait_for_leader(cluster.get_url())
 
 
 def reproduce() -> list[str]:
@@ -23,12 +34,14 @@ def reproduce() -> list[str]:
         create_index(url, "listings")
         write_bulk(url, "listings", {f"listing-{number}": {"price": number} for number in range(100)})
         refresh_region(region_url)
+        if "--ahead-of-clock" in sys.argv:
+            restart_home(cluster, LOG_NODES)
+            create_index(url, "listings")
+            write_bulk(url, "listings", {"second": {"price": 1}})
+            wait_for_mismatch(url, "us-west")
+            run_reseed(url)
         cluster.run_local("cut", "us-west")
-        kill_nodes(cluster, LOG_NODES)
-        for node in [] if IS_CONTROL else LOG_NODES:
-            shutil.rmtree(cluster.directory / "data" / node)
-        start_nodes(cluster, LOG_NODES)
-        wait_for_leader(url)
+        restart_home(cluster, [] if IS_CONTROL else LOG_NODES)
         if not IS_CONTROL:
             create_index(url, "listings")
         seq_no = write_bulk(url, "listings", {"new": {"price": 1}})[0]["_seq_no"]

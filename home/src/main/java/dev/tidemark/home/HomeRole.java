@@ -10,6 +10,7 @@ import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.LeaderService;
 import dev.tidemark.home.leader.LeaderWarmUp;
+import dev.tidemark.home.leader.LostHistoryGuard;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
@@ -21,6 +22,7 @@ import dev.tidemark.transport.RoleContext;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -175,7 +177,10 @@ public final class HomeRole implements AutoCloseable {
                             stateMachine.getProposedRecords(),
                             stateMachine.getReceipts(),
                             context.metrics(),
-                            deferredCheckWorkers),
+                            deferredCheckWorkers,
+                            stateMachine.hasAppliedLiveWrite()
+                                    ? () -> 0
+                                    : () -> LostHistoryGuard.computeUnusedSeqNo(Instant.now())),
                     applied);
         }
 

@@ -57,6 +57,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private volatile boolean recovered;
     private volatile @Nullable String historyConflict;
     private boolean leading;
+    private boolean appliedLiveWrite;
 
     HomeStateMachine(
             RoleContext context,
@@ -84,6 +85,11 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         return receipts;
     }
 
+    /** Returns whether a write was saved after this node started, so that no rollback of all disks can have followed it. */
+    boolean hasAppliedLiveWrite() {
+        return appliedLiveWrite;
+    }
+
     @Override
     public void applyEntry(LogPosition position, byte[] payload) {
         AppliedState previous = applied;
@@ -95,6 +101,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
             return;
         }
         Batch batch = entry.batch();
+        appliedLiveWrite |= recovered && !batch.hasCatalog();
         receipts.addEntry(entry);
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         if (batch.hasCatalog()) {

@@ -69,6 +69,7 @@ final class Leader {
     private final Sequencer sequencer;
     private final WriteDeduplicator deduplicator;
     private final RegionMonitor regions;
+    private final LostHistoryGuard lostHistoryGuard;
     private final RebuildMonitor rebuilds;
     private final MembershipMonitor membership;
     private final CatalogService catalogService;
@@ -87,6 +88,7 @@ final class Leader {
         flowControl = new FlowControl(term.loop(), timeline, term.settings(), regions.getReportTimeout());
         sequencer = new Sequencer(term, proposer, store, flowControl);
         deduplicator = new WriteDeduplicator(term, proposer, sequencer);
+        lostHistoryGuard = new LostHistoryGuard(proposer, regions, term.unusedSeqNo());
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
         membership = new MembershipMonitor(term, regions);
         catalogService = new CatalogService(term, proposer, regions::isReachable);
@@ -104,6 +106,9 @@ final class Leader {
     }
 
     CompletableFuture<WriteResponse> executeWrites(WriteRequest request) {
+        if (!request.operations().isEmpty()) {
+            lostHistoryGuard.maybeSkipPositions();
+        }
         return deduplicator.executeRequest(request);
     }
 

@@ -6,6 +6,7 @@ import dev.tidemark.home.consensus.ReplicatedLog;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /**
  * The environment of one term in which this node leads.
@@ -14,6 +15,8 @@ import java.util.concurrent.Executor;
  * @param loop the serial step; it owns all mutable state of the term
  * @param workers run {@code workerCount} CPU-bound or blocking tasks in parallel
  * @param deferredCheckWorkers run the checks of documents and definitions that can take seconds
+ * @param unusedSeqNo supplies a position above those of any history that home may have lost, or 0 if an earlier term has
+ *     already written since this node started
  */
 public record LeaderTerm(
         ReplicatedLog log,
@@ -26,7 +29,8 @@ public record LeaderTerm(
         ProposedRecords proposedRecords,
         CommittedReceipts receipts,
         MeterRegistry metrics,
-        Executor deferredCheckWorkers) {
+        Executor deferredCheckWorkers,
+        LongSupplier unusedSeqNo) {
     /** For a term whose {@code workers} also run the deferred checks. */
     public LeaderTerm(
             ReplicatedLog log,
@@ -39,7 +43,19 @@ public record LeaderTerm(
             ProposedRecords proposedRecords,
             CommittedReceipts receipts,
             MeterRegistry metrics) {
-        this(log, term, epochId, settings, loop, workers, workerCount, proposedRecords, receipts, metrics, workers);
+        this(
+                log,
+                term,
+                epochId,
+                settings,
+                loop,
+                workers,
+                workerCount,
+                proposedRecords,
+                receipts,
+                metrics,
+                workers,
+                () -> 0);
     }
 
     Timer createStageTimer(String stage) {

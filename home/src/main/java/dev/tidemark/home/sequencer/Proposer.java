@@ -188,8 +188,8 @@ public final class Proposer {
     }
 
     /**
-     * Proposes {@code next} in a batch of its own with a tick. It must have the position {@link #getNextSeqNo}, except
-     * that the batch of a re-seed also covers unused positions before it.
+     * Proposes {@code next} in a batch of its own with a tick. Its position must be at least {@link #getNextSeqNo}, and the
+     * batch also covers any unused positions before it.
      *
      * @param requestId the client's change that gets a receipt in the same entry, if any
      */
@@ -197,7 +197,7 @@ public final class Proposer {
         if (!open.records.isEmpty()) {
             sealProposal(false);
         }
-        nextSeqNo = Math.max(nextSeqNo, next.history().reseedSeqNo());
+        nextSeqNo = Math.max(nextSeqNo, next.seqNo());
         catalog = next;
         lastWriteSeqNosByIndexId
                 .keySet()

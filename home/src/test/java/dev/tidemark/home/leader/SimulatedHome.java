@@ -83,6 +83,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** The last tick that was committed when the newest committed entry was appended, so that a follower knows of it. */
     long followerTickSeqNo;
 
+    long unusedSeqNo;
+
     /** While true, every lookup fails. */
     boolean storeFailed;
 
@@ -166,7 +168,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         proposedRecords,
                         receipts,
                         context.metrics(),
-                        task -> runLater(1, () -> simulation.schedule(deferredCheckDelay.toNanos(), task))),
+                        task -> runLater(1, () -> simulation.schedule(deferredCheckDelay.toNanos(), task)),
+                        () -> unusedSeqNo),
                 applied);
     }
 

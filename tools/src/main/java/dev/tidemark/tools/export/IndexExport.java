@@ -126,7 +126,7 @@ public final class IndexExport {
         exportPuts(output);
         if (putCount + deleteCount == 0
                 && region.homeEpochs() == null
-                && region.watermark() - header.afterSeqNo() >= History.SKIPPED_SEQ_NO_COUNT) {
+                && new History(region.epochs()).findRestoreSeqNo(region.watermark()) > header.afterSeqNo()) {
             throw new IOException("the region has followed a restored home since this backup, and holds no later write"
                     + " to the index; the writes that home lost are only in a region that has not");
         }

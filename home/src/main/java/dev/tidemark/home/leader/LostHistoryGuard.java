@@ -1,0 +1,73 @@
+package dev.tidemark.home.leader;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.home.sequencer.Proposer;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the positions of new writes above the watermark of any history that home has lost, which would otherwise meet them as a
+ * {@code min_watermark}. Log nodes that all start on empty or old disks cannot know of that loss, and a region that is cut off
+ * cannot either. So unless every region follows this history, the first write after such a start continues at the wall clock.
+ * Confined to the term's event loop.
+ */
+public final class LostHistoryGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(LostHistoryGuard.class);
+
+    /** The year 2112. A wrong clock must leave positions exact in a client that reads JSON numbers as doubles. */
+    private static final Instant MAX_CLOCK = Instant.EPOCH.plus(1L << 52, ChronoUnit.MICROS);
+
+    private final Proposer proposer;
+    private final RegionMonitor regions;
+    private final LongSupplier unusedSeqNo;
+    private boolean checked;
+
+    LostHistoryGuard(Proposer proposer, RegionMonitor regions, LongSupplier unusedSeqNo) {
+        this.proposer = proposer;
+        this.regions = regions;
+        this.unusedSeqNo = unusedSeqNo;
+    }
+
+    /** Returns the microseconds since 1970, which grow faster than any log. */
+    public static long computeUnusedSeqNo(Instant now) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, now.isBefore(MAX_CLOCK) ? now : MAX_CLOCK);
+    }
+
+    /** Must precede each write of the term. */
+    void maybeSkipPositions() {
+        if (checked) {
+            return;
+        }
+        checked = true;
+        Catalog catalog = proposer.getCatalog();
+        List<String> unverifiedRegions = new ArrayList<>(catalog.topology().listRegions());
+        regions.listRecentStatuses().stream()
+                .filter(this::followsThisHistory)
+                .forEach(status -> unverifiedRegions.remove(status.region()));
+        long seqNo = unusedSeqNo.getAsLong();
+        if (seqNo > proposer.getNextSeqNo() && !unverifiedRegions.isEmpty()) {
+            LOG.info(
+                    "writes continue after seq_no {}, because the regions {} may hold later positions than home",
+                    seqNo,
+                    unverifiedRegions);
+            var _ = proposer.proposeCatalog(
+                    new Catalog(seqNo, catalog.history(), catalog.topology(), catalog.indexes(), catalog.settings()),
+                    null);
+        }
+    }
+
+    /** A relay is connected only through sources whose history agrees with its own, and enters an epoch only if a peer's does too. */
+    private boolean followsThisHistory(RegionStatus status) {
+        return !status.link().needsReseed()
+                && status.link().parentRegion() != null
+                && status.link().receivedSeqNo()
+                        >= proposer.getCatalog().history().epochs().getLast().firstSeqNo()
+                && status.link().receivedSeqNo() <= proposer.getAppendedSeqNo();
+    }
+}

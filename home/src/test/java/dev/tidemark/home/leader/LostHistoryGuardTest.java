@@ -1,0 +1,64 @@
+package dev.tidemark.home.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.readpoint.RegionReport;
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.api.WriteOperation;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LostHistoryGuardTest {
+    private static final long CLOCK_SEQ_NO = 1_800_000_000_000_000L;
+
+    private final SimulatedHome home = new SimulatedHome(1, Map.of());
+
+    @ParameterizedTest
+    @ValueSource(strings = {"following", "silent", "mismatch", "disconnected", "ahead", "behind"})
+    void skipsPositionsBeforeTheFirstWriteUnlessEveryRegionFollows(String lastRegionState) {
+        home.unusedSeqNo = CLOCK_SEQ_NO;
+        home.createIndex("listings", "{}");
+        long headSeqNo = home.getApplied().seqNo();
+        List<String> regions = home.getApplied().catalog().topology().listRegions();
+        regions.subList(0, regions.size() - 1).forEach(region -> sendReport(region, "us", headSeqNo, false));
+        switch (lastRegionState) {
+            case "following" -> sendReport(regions.getLast(), "us", headSeqNo, false);
+            case "mismatch" -> sendReport(regions.getLast(), "us", headSeqNo, true);
+            case "disconnected" -> sendReport(regions.getLast(), null, headSeqNo, false);
+            case "ahead" -> sendReport(regions.getLast(), "us", headSeqNo + 100, false);
+            case "behind" -> sendReport(regions.getLast(), "us", 0, false);
+            default -> {}
+        }
+
+        assertThat(writeDocument() > CLOCK_SEQ_NO).isEqualTo(!lastRegionState.equals("following"));
+        home.unusedSeqNo = 2 * CLOCK_SEQ_NO;
+        assertThat(writeDocument()).isLessThan(CLOCK_SEQ_NO + 10);
+    }
+
+    @Test
+    void keepsPositionsExactAsDoublesUnderAWrongClock() {
+        assertThat(LostHistoryGuard.computeUnusedSeqNo(Instant.ofEpochSecond(1_800_000_000)))
+                .isEqualTo(CLOCK_SEQ_NO);
+        assertThat(LostHistoryGuard.computeUnusedSeqNo(Instant.parse("9999-01-01T00:00:00Z")))
+                .isEqualTo(1L << 52);
+    }
+
+    private long writeDocument() {
+        return home.write(new WriteOperation(
+                        WriteOperation.Type.INDEX, "listings", "1", SimulatedHome.encodeJson("{}"), null))
+                .getFirst()
+                .seqNo();
+    }
+
+    private void sendReport(String region, String parentRegion, long receivedSeqNo, boolean historyMismatch) {
+        LinkStatus link = new LinkStatus(null, parentRegion, List.of(), receivedSeqNo, 0, 0, 0, historyMismatch);
+        home.call(new RegionReport(
+                new RegionStatus(region, region + "-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of())));
+    }
+}
