@@ -28,6 +28,8 @@ final class LeaderMaintenance {
     private final FollowerLagTracker followerLag = new FollowerLagTracker();
     private CompletableFuture<?> resignation = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> statusRound = CompletableFuture.completedFuture(null);
+    private List<MemberId> pendingMembers = List.of();
     private long lastPollNanos;
 
     /** The followers that more writers can reach, if this leader hands over for that reason. */
@@ -67,10 +69,9 @@ final class LeaderMaintenance {
             // majority only while no entry is appended, so a cut-off leader would accept writes indefinitely.
             if (!member.isLeader(led.getTerm()) || !member.hasActiveMajority(majorityTimeout)) {
                 driver.endLeadership(led);
-            } else if (membershipChange.isDone()
-                    && context.loop().getNanoTime() - lastPollNanos >= POLL_INTERVAL_NANOS) {
+            } else if (statusRound.isDone() && context.loop().getNanoTime() - lastPollNanos >= POLL_INTERVAL_NANOS) {
                 lastPollNanos = context.loop().getNanoTime();
-                membershipChange = updateMembership(member, led);
+                statusRound = updateMembership(member, led);
             }
             return;
         }
@@ -95,13 +96,15 @@ final class LeaderMaintenance {
     private CompletableFuture<?> updateMembership(RatisMember member, TermAppends led) {
         Topology topology = context.getTopology();
         List<String> logNodes = topology.listLogNodes();
+        boolean isChangePending = !membershipChange.isDone();
         return StatusRound.pollAsLeader(context, incarnations, logNodes, member.getIdentity())
                 .thenComposeAsync(
                         round -> {
-                            formerMembers =
-                                    round.findAnswer(context.node().name()).isPresent()
-                                            ? collectFormerMembers(topology, round)
-                                            : Set.of();
+                            formerMembers = !isChangePending
+                                            && round.findAnswer(context.node().name())
+                                                    .isPresent()
+                                    ? collectFormerMembers(topology, round)
+                                    : Set.of();
                             failoverDelayed = followerLag.pollFailoverDelayed(
                                     context.node().name(), logNodes.size(), round);
                             successors = connectivity.pollSuccessors(
@@ -112,6 +115,10 @@ final class LeaderMaintenance {
                                         successors,
                                         round.outagesByNode());
                                 return drainAndEndTerm(led);
+                            }
+                            if (isChangePending) {
+                                maybeAbortChange(member, logNodes, round);
+                                return CompletableFuture.completedFuture(false);
                             }
                             return changeMembers(member, led, logNodes, round);
                         },
@@ -139,7 +146,19 @@ final class LeaderMaintenance {
             return drainAndEndTerm(led);
         }
         LOG.info("changing the members from {} to {}", members, change.get());
-        return member.changeMembers(change.get());
+        pendingMembers = change.get();
+        membershipChange = member.changeMembers(pendingMembers);
+        return CompletableFuture.completedFuture(true);
+    }
+
+    private void maybeAbortChange(RatisMember member, List<String> logNodes, StatusRound round) {
+        List<MemberId> members = member.listStableMembers();
+        List<MemberId> next = MembershipPlanner.planChange(member.getIdentity(), members, logNodes, round)
+                .orElse(members);
+        if (!members.isEmpty() && MembershipPlanner.shouldAbortChange(members, pendingMembers, next, logNodes)) {
+            LOG.info("aborting the change of the members to {}", pendingMembers);
+            member.abortAdmission();
+        }
     }
 
     private CompletableFuture<Boolean> drainAndEndTerm(TermAppends led) {

@@ -18,11 +18,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -254,7 +252,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         RatisMember started = new RatisMember(context, identity, storage, driver, witness, this::fetchCheckpoint);
         try {
             started.startServer();
-        } catch (IOException | IllegalStateException | CompletionException | ExitUtils.ExitException e) {
+        } catch (IOException | RuntimeException e) {
             started.closeServer();
             throw new IOException("cannot start the Raft server: " + Futures.unwrapFailure(e), e);
         }

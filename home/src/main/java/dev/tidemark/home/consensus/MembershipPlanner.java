@@ -1,6 +1,7 @@
 package dev.tidemark.home.consensus;
 
 import dev.tidemark.home.consensus.MemberStatus.Activity;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,6 +20,8 @@ final class MembershipPlanner {
                         && answer.activity() != Activity.INACTIVE)
                 .map(answer -> answer.identity().id())
                 .filter(id -> !members.contains(id))
+                // A member that has lost its id weakens the group until it is replaced.
+                .sorted(Comparator.comparing(id -> !hasNode(members, id.node())))
                 .map(id -> Stream.concat(removeNode(members, id.node()).stream(), Stream.of(id))
                         .toList());
         Stream<List<MemberId>> removals =
@@ -26,6 +29,20 @@ final class MembershipPlanner {
         return Stream.concat(admissions, removals)
                 .filter(round::hasActiveMajority)
                 .findFirst();
+    }
+
+    /**
+     * Returns whether the {@code pending} configuration, whose new member may never catch up, must yield: its node is no log node any more,
+     * or it would enlarge the group while {@code next} replaces a member. Equal changes never displace each other.
+     */
+    static boolean shouldAbortChange(
+            List<MemberId> members, List<MemberId> pending, List<MemberId> next, List<String> logNodes) {
+        return pending.stream().anyMatch(id -> !members.contains(id) && !logNodes.contains(id.node()))
+                || (pending.size() > members.size() && next.size() == members.size() && !members.containsAll(next));
+    }
+
+    private static boolean hasNode(List<MemberId> members, String node) {
+        return members.stream().anyMatch(id -> id.node().equals(node));
     }
 
     private static List<MemberId> removeNode(List<MemberId> members, String node) {

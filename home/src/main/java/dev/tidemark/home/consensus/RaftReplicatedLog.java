@@ -22,14 +22,18 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link ReplicatedLog} on Apache Ratis. The group's members follow the log nodes of the context's topology, which
  * must reflect every applied catalog by the time that {@link ReplicatedStateMachine#onLeadershipGained} returns.
  */
 public final class RaftReplicatedLog implements ReplicatedLog {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftReplicatedLog.class);
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(50);
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(1);
+    private static final int READ_TIMEOUT_FACTOR = 12;
 
     // Each of these may block, on a Ratis lock or on the disk, without delaying the others or the role's loop.
     private final ThreadEventLoop supervisorLoop = new ThreadEventLoop("raft-supervisor");
@@ -47,6 +51,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     // Confined to monitorLoop.
     private final StallTimer idleTimer = new StallTimer();
+    private final StallTimer readTimer = new StallTimer();
     private CompletableFuture<?> idleBarrier = CompletableFuture.completedFuture(null);
 
     private RaftReplicatedLog(RoleContext context, LogStorage storage, ReplicatedStateMachine stateMachine) {
@@ -93,6 +98,9 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 MONITOR_INTERVAL,
                 () -> log.supervisor.findMember().ifPresent(member -> member.maybeAbandonTerm(stallDetector)));
         log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, log::maybeAppendBarrier);
+        Duration readTimeout =
+                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(READ_TIMEOUT_FACTOR);
+        log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, () -> log.checkStateReads(readTimeout));
         return log;
     }
 
@@ -152,6 +160,20 @@ public final class RaftReplicatedLog implements ReplicatedLog {
             driver.closeDriver();
             List.of(supervisorLoop, monitorLoop, appendLoop, statusLoop, uploadLoop, downloadLoop)
                     .forEach(ThreadEventLoop::close);
+        }
+    }
+
+    /** Barriers still commit while only the state's files hang. The supervisor hands an ended term over. */
+    private void checkStateReads(Duration timeout) {
+        TermAppends led = driver.getLeaderTerm();
+        Long readStartNanos = led == null || led.hasEnded()
+                ? null
+                : driver.findOldestReadNanos().orElse(null);
+        if (readTimer.pollStalled(readStartNanos, timeout, System.nanoTime())) {
+            driver.endLeadership(led);
+            // The output may be a file on the same disk, and must not block this loop.
+            Thread.startVirtualThread(() -> LOG.warn(
+                    "this node stops leading, because a read of its store has taken {} ms", timeout.toMillis()));
         }
     }
 

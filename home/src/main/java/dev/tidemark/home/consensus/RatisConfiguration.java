@@ -85,6 +85,8 @@ final class RatisConfiguration {
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         // A joining member restarts its server to install a checkpoint.
         RaftServerConfigKeys.setStagingTimeout(properties, ofMillis(5000 + 3 * electionTimeoutMillis));
+        // By default, a member joins while it lacks up to 1,000 entries, and commits may then depend on it.
+        RaftServerConfigKeys.setStagingCatchupGap(properties, 256);
         // An append is never retried, so the cached replies only take memory.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, ofMillis(1000));
     }

@@ -369,6 +369,11 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 clientId, server.getId(), division.getMemberId().getGroupId(), callId.incrementAndGet(), peers)));
     }
 
+    /** Lets {@link #changeMembers} fail, unless its new member has caught up. */
+    void abortAdmission() {
+        RatisStaging.abortStaging(division);
+    }
+
     /** Lets {@link #changeMembers} fail if a joining member has stopped answering. Call it periodically. */
     void checkAdmissionTimeout() {
         appenders.forEach(FollowerAppender::checkAdmissionTimeout);

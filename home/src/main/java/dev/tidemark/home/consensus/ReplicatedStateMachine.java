@@ -68,6 +68,11 @@ public interface ReplicatedStateMachine {
         return Optional.empty();
     }
 
+    /** Returns when the oldest running read of the state began, on which a write may depend. Concurrent and non-blocking. */
+    default Optional<Long> findOldestReadNanos() {
+        return Optional.empty();
+    }
+
     /** Returns the I/O error that keeps the state from storing entries. Concurrent and non-blocking. */
     default Optional<String> findIoError() {
         return Optional.empty();

@@ -131,6 +131,10 @@ final class StateMachineDriver {
         return stateMachine.findHistoryConflict();
     }
 
+    Optional<Long> findOldestReadNanos() {
+        return stateMachine.findOldestReadNanos();
+    }
+
     Optional<String> findIoError() {
         return stateMachine.findIoError();
     }

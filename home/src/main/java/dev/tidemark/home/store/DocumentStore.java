@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -46,6 +48,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     private static final Pattern DATABASE_FILE_NAME = Pattern.compile("\\d+\\.sst|MANIFEST-\\d+");
 
     private final Path directory;
+    private final Map<Thread, Long> readStartNanosByThread = new ConcurrentHashMap<>(1_024);
     private final StoreOptions options;
     private final AppliedState emptyState;
     private final Consumer<String> corruptionListener;
@@ -116,7 +119,17 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
-        return useDatabase(database -> database.readDocument(key, withSource));
+        readStartNanosByThread.put(Thread.currentThread(), System.nanoTime());
+        try {
+            return useDatabase(database -> database.readDocument(key, withSource));
+        } finally {
+            readStartNanosByThread.remove(Thread.currentThread());
+        }
+    }
+
+    /** Returns when the oldest running call of {@link #readDocument} began. Does not block. */
+    public Optional<Long> findOldestReadNanos() {
+        return readStartNanosByThread.values().stream().min(Long::compare);
     }
 
     /** Returns a non-empty prefix of the requested range, or empty if the state precedes {@code minimumSeqNo}. */

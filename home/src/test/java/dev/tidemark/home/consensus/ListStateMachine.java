@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -30,6 +31,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
     volatile int clearCount;
     volatile boolean corruptsCheckpoints;
     volatile long storedBytes;
+    volatile boolean hasHungRead;
 
     private final StateFile<State> file;
     private final List<Long> values = new ArrayList<>();
@@ -99,6 +101,11 @@ final class ListStateMachine implements ReplicatedStateMachine {
             throw new IOException("corrupt checkpoint " + directory);
         }
         return openFile(directory).readValue().orElseThrow().position();
+    }
+
+    @Override
+    public Optional<Long> findOldestReadNanos() {
+        return hasHungRead ? Optional.of(0L) : Optional.empty();
     }
 
     @Override

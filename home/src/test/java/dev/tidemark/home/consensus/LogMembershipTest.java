@@ -75,6 +75,26 @@ class LogMembershipTest {
     }
 
     @Test
+    void abortsAnAdmissionOnlyForAReplacementOrAfterTheRemovalOfItsNode() {
+        MemberId member = new MemberId("a", "1");
+        List<MemberId> members = List.of(member);
+        List<MemberId> enlarged = List.of(member, new MemberId("b", "1"));
+        List<MemberId> replaced = List.of(new MemberId("a", "2"));
+        List<String> logNodes = List.of("a", "b", "c");
+        assertThat(MembershipPlanner.shouldAbortChange(members, enlarged, replaced, logNodes))
+                .isTrue();
+        assertThat(MembershipPlanner.shouldAbortChange(members, enlarged, members, List.of("a")))
+                .isTrue();
+        assertThat(MembershipPlanner.shouldAbortChange(members, enlarged, members, logNodes))
+                .isFalse();
+        assertThat(MembershipPlanner.shouldAbortChange(members, replaced, enlarged, logNodes))
+                .isFalse();
+        assertThat(MembershipPlanner.shouldAbortChange(
+                        members, enlarged, List.of(member, new MemberId("c", "1")), logNodes))
+                .isFalse();
+    }
+
+    @Test
     void stopsTheGroupThatAnAddedNodeHasFounded(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 1)) {
             cluster.startAll();

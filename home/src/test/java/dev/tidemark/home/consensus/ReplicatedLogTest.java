@@ -183,6 +183,16 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void handsOverWhileAReadOfItsStateHangs(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.awaitLeader().state().hasHungRead = true;
+            await().until(() -> !cluster.awaitLeader().state().hasHungRead);
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
     void probesItsDiskWhileNothingIsAppended(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 1)) {
             cluster.startAll();
