@@ -126,6 +126,13 @@ class TopologyGossipTest {
 
         assertThatThrownBy(() -> TopologyGossip.loadMembership(disk, moved, "a"))
                 .hasMessageContainingAll("node [a]", "[127.0.0.2:0]", "[localhost:0]", "tidemark cluster replace");
+        for (NodeSpec changed : List.of(
+                new NodeSpec("a", "eu", CONFIGURED.getNode("a").roles(), "localhost", 0, 0, 0, Map.of()),
+                new NodeSpec("a", "us", List.of(Role.RELAY, Role.INDEX), "localhost", 0, 0, 0, Map.of()))) {
+            assertThatThrownBy(() -> TopologyGossip.loadMembership(disk, new Topology("us", List.of(changed)), "a"))
+                    .hasMessageContaining(
+                            changed.region().equals("eu") ? "the region [eu]" : "the roles [relay, index]");
+        }
     }
 
     @Test

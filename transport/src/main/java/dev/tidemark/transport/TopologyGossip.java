@@ -68,7 +68,7 @@ public final class TopologyGossip {
     /**
      * Returns the membership of {@code node} at start-up: the stored topology, or else the configured one.
      *
-     * @throws IllegalArgumentException if the two give {@code node} different addresses
+     * @throws IllegalArgumentException if the two give {@code node} different regions, roles or addresses
      */
     public static Membership loadMembership(Disk disk, Topology configuredTopology, String node) {
         Membership membership = new Membership(configuredTopology, node);
@@ -77,25 +77,25 @@ public final class TopologyGossip {
         } catch (StateFile.CorruptFileException | UnreadableFileException e) {
             LOG.error("{}; starting from the nodes in the configuration file", e.getMessage());
         }
-        findAddressChange(configuredTopology.getNode(node), membership.getTopology())
+        findForbiddenChange(configuredTopology.getNode(node), membership.getTopology())
                 .ifPresent(problem -> {
                     throw new IllegalArgumentException(problem);
                 });
         return membership;
     }
 
-    private static Optional<String> findAddressChange(NodeSpec configured, Topology topology) {
-        String knownAddress = formatAddress(topology.getNode(configured.name()));
-        return knownAddress.equals(formatAddress(configured))
-                ? Optional.empty()
-                : Optional.of(
-                        "node [" + configured.name() + "] has the address [" + formatAddress(configured)
-                                + "] in its configuration file, but the other nodes connect to [" + knownAddress
-                                + "]. An address cannot change: restore it, or replace the node by one with another name ('tidemark cluster replace')");
-    }
-
-    private static String formatAddress(NodeSpec node) {
-        return node.host() + ":" + node.port() + (node.raftPort() == 0 ? "" : ", raft_port " + node.raftPort());
+    private static Optional<String> findForbiddenChange(NodeSpec configured, Topology topology) {
+        Map<String, String> knownProperties =
+                topology.getNode(configured.name()).describeFixedProperties();
+        return configured.describeFixedProperties().entrySet().stream()
+                .filter(property -> !property.getValue().equals(knownProperties.get(property.getKey())))
+                .findFirst()
+                .map(
+                        property -> "node [" + configured.name() + "] has the " + property.getKey() + " ["
+                                + property.getValue()
+                                + "] in its configuration file, but the other nodes know it with ["
+                                + knownProperties.get(property.getKey())
+                                + "]. That cannot change: restore it, or replace the node by one with another name ('tidemark cluster replace')");
     }
 
     /** {@code context} must have the endpoint of {@link #getGossipRole}. */
@@ -150,8 +150,8 @@ public final class TopologyGossip {
         if (snapshot.equals(storedSnapshot)) {
             return;
         }
-        // A node that started on an empty disk learns only now that its address has changed.
-        findAddressChange(context.node(), snapshot.topology()).ifPresent(problem -> LOG.error("{}", problem));
+        // A node that started on an empty disk learns only now that its entry has changed.
+        findForbiddenChange(context.node(), snapshot.topology()).ifPresent(problem -> LOG.error("{}", problem));
         try {
             file.writeValue(snapshot);
             storedSnapshot = snapshot;

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,15 @@ public record NodeSpec(
 
     public NodeSpec withWeight(@Nullable Integer newWeight) {
         return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, proxyPorts, newWeight);
+    }
+
+    /** Returns, by name, the properties that cannot change while the node is a member. */
+    public Map<String, String> describeFixedProperties() {
+        Map<String, String> properties = new LinkedHashMap<>();
+        properties.put("region", region);
+        properties.put("roles", roles.stream().sorted().map(Role::toString).collect(Collectors.joining(", ")));
+        properties.put("address", host + ":" + port + (raftPort == 0 ? "" : ", raft_port " + raftPort));
+        return properties;
     }
 
     /** Adds the node's addresses to {@code ownersByAddress}, and describes the first that has an owner already. */

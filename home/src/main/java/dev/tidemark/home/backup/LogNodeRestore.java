@@ -85,7 +85,7 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
 
     private static void checkNode(NodeSpec node, Topology topology) {
         if (!topology.listLogNodes().contains(node.name())
-                || !topology.getNode(node.name()).equals(node)) {
+                || !topology.getNode(node.name()).describeFixedProperties().equals(node.describeFixedProperties())) {
             throw new IllegalArgumentException("the backup has no log node [" + node.name()
                     + "] with the configured roles, host and ports; its log nodes are " + topology.listLogNodes()
                     + ". To restore onto other nodes, see the option --replace-topology");

@@ -155,6 +155,17 @@ class BackupTest {
     }
 
     @Test
+    void restoresANodeWhoseWeightHasChanged() throws IOException {
+        Backup backup = Backup.createBackup(new DirectoryReader(), target);
+        Topology changed = new Topology(
+                TestTopology.TOPOLOGY.homeRegion(),
+                TestTopology.TOPOLOGY.nodes().stream()
+                        .map(node -> node.withWeight(40))
+                        .toList());
+        assertThat(restoreNode(backup, changed, false).resolve("store")).isNotEmptyDirectory();
+    }
+
+    @Test
     void restoresOntoOtherNodesOnlyOnRequest() throws IOException {
         Backup backup = Backup.createBackup(new DirectoryReader(), target);
         Topology other = new Topology(
