@@ -8,8 +8,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -89,13 +93,35 @@ final class SegmentFile {
         return new SegmentFile(disk, name, disk.openFile(name), start, header.length, nowNanos);
     }
 
-    /** Opens the file with an empty index, or deletes it if its header is corrupt. */
-    static Optional<SegmentFile> openFile(Disk disk, String name, long nowNanos) {
-        Disk.AppendFile file = disk.openFile(name);
-        ByteBuffer block = readWithRetries(
-                disk.describeFile(name),
-                STARTUP_READ_TIMEOUT,
-                () -> readBlock(file, 0, file.getSize(), HEADER_READ_BYTES));
+    /** Opens the files with empty indexes, and deletes those whose header is corrupt. Failed reads share one timeout. */
+    static List<SegmentFile> openFiles(Disk disk, List<String> names, long nowNanos) {
+        Map<String, Disk.AppendFile> unreadFiles = new LinkedHashMap<>();
+        names.forEach(name -> unreadFiles.put(name, disk.openFile(name)));
+        List<SegmentFile> segments = new ArrayList<>();
+        Map<String, Long> deadlineNanosByName = new HashMap<>();
+        while (true) {
+            for (String name : List.copyOf(unreadFiles.keySet())) {
+                Disk.AppendFile file = Objects.requireNonNull(unreadFiles.get(name));
+                long deadlineNanos = deadlineNanosByName.computeIfAbsent(
+                        name, _ -> System.nanoTime() + STARTUP_READ_TIMEOUT.toNanos());
+                tryRead(
+                                disk.describeFile(name),
+                                deadlineNanos,
+                                () -> readBlock(file, 0, file.getSize(), HEADER_READ_BYTES))
+                        .ifPresent(block -> {
+                            unreadFiles.remove(name);
+                            decodeHeader(disk, name, file, block, nowNanos).ifPresent(segments::add);
+                        });
+            }
+            if (unreadFiles.isEmpty()) {
+                return segments;
+            }
+            LockSupport.parkNanos(READ_RETRY_DELAY.toNanos());
+        }
+    }
+
+    private static Optional<SegmentFile> decodeHeader(
+            Disk disk, String name, Disk.AppendFile file, ByteBuffer block, long nowNanos) {
         ByteBuffer header = SegmentCodec.readEntry(block);
         if (header == null) {
             LOG.error("corrupt file {}: invalid header; deleting it", disk.describeFile(name));
@@ -242,17 +268,26 @@ final class SegmentFile {
 
     /** Returns the result of {@code read}, or no bytes if it fails for {@code timeout}. */
     private static ByteBuffer readWithRetries(String path, Duration timeout, Supplier<ByteBuffer> read) {
-        long startNanos = System.nanoTime();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
-            try {
-                return read.get();
-            } catch (UncheckedIOException e) {
-                if (System.nanoTime() - startNanos >= timeout.toNanos()) {
-                    LOG.warn("cannot read {}: {}", path, e.getMessage());
-                    return ByteBuffer.allocate(0);
-                }
-                LockSupport.parkNanos(READ_RETRY_DELAY.toNanos());
+            Optional<ByteBuffer> block = tryRead(path, deadlineNanos, read);
+            if (block.isPresent()) {
+                return block.get();
             }
+            LockSupport.parkNanos(READ_RETRY_DELAY.toNanos());
+        }
+    }
+
+    /** If {@code read} fails, returns empty before {@code deadlineNanos}, and no bytes from then on. */
+    private static Optional<ByteBuffer> tryRead(String path, long deadlineNanos, Supplier<ByteBuffer> read) {
+        try {
+            return Optional.of(read.get());
+        } catch (UncheckedIOException e) {
+            if (System.nanoTime() - deadlineNanos < 0) {
+                return Optional.empty();
+            }
+            LOG.warn("cannot read {}: {}", path, e.getMessage());
+            return Optional.of(ByteBuffer.allocate(0));
         }
     }
 

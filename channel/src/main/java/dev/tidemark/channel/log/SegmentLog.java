@@ -219,6 +219,11 @@ public final class SegmentLog implements AutoCloseable {
         });
     }
 
+    /** Reads the catalog that was current at {@code seqNo}, if a segment holds the next record. */
+    public CompletableFuture<Optional<Catalog>> readCatalog(long seqNo) {
+        return CompletableFuture.supplyAsync(() -> store.readCatalog(seqNo), diskExecutor);
+    }
+
     /** Closes the files. Unsynced batches are lost, as in a crash. May be called on any thread. */
     @Override
     public void close() {

@@ -1,6 +1,7 @@
 package dev.tidemark.channel.log;
 
 import dev.tidemark.channel.ChannelSettings;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.Disk;
@@ -49,11 +50,10 @@ final class SegmentStore {
 
     /** Opens the existing files and returns the end of the newest. The age of each counts from {@code nowNanos}. */
     Optional<StartPoint> recoverSegments(long nowNanos) {
-        for (String name : disk.listFiles()) {
-            if (name.endsWith(SegmentFile.FILE_SUFFIX)) {
-                SegmentFile.openFile(disk, name, nowNanos).ifPresent(this::addSegment);
-            }
-        }
+        List<String> names = disk.listFiles().stream()
+                .filter(name -> name.endsWith(SegmentFile.FILE_SUFFIX))
+                .toList();
+        SegmentFile.openFiles(disk, names, nowNanos).forEach(this::addSegment);
         if (segments.isEmpty()) {
             return Optional.empty();
         }
@@ -136,6 +136,26 @@ final class SegmentStore {
     List<Batch> readBatches(long afterSeqNo) {
         SegmentFile segment = findSegment(afterSeqNo);
         return segment == null || segment.isSuspect() ? List.of() : segment.readBatches(afterSeqNo);
+    }
+
+    Optional<Catalog> readCatalog(long seqNo) {
+        SegmentFile segment = findSegment(seqNo);
+        if (segment == null) {
+            return Optional.empty();
+        }
+        StartPoint point = segment.getStart();
+        while (true) {
+            List<Batch> batches = readBatches(point.afterSeqNo());
+            if (batches.isEmpty()) {
+                return Optional.empty();
+            }
+            for (Batch batch : batches) {
+                if (batch.lastSeqNo() > seqNo) {
+                    return Optional.of(point.checkpoint().catalog());
+                }
+                point = point.advancePast(batch);
+            }
+        }
     }
 
     /** Returns the range of each segment that can be read, ascending. */

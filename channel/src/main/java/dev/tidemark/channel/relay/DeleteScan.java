@@ -8,17 +8,23 @@ import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads the next deletes of an index from a relay's log, which holds a region's only tombstones. Idempotent. */
-public record DeleteScan(long indexId, long afterSeqNo) implements Request<DeleteScan.DeletePage> {
+/** Reads the next deletes of an index from a relay's log, which holds a region's only tombstones, and with {@code includesPuts} its puts. Idempotent. */
+public record DeleteScan(long indexId, long afterSeqNo, boolean includesPuts)
+        implements Request<DeleteScan.DeletePage> {
     /**
      * All deletes of the index in a range of positions. The range is empty if the log has no further record.
      *
      * @param afterSeqNo above the requested one if the log lacks the records in between
      */
     public record DeletePage(
-            List<History.Epoch> epochs, long afterSeqNo, long lastSeqNo, List<DocumentRecord.Delete> deletes) {}
+            List<History.Epoch> epochs,
+            long afterSeqNo,
+            long lastSeqNo,
+            long headSeqNo,
+            List<DocumentRecord.Delete> deletes,
+            List<DocumentRecord.Put> puts) {}
 
-    private record BatchDeletes(long lastSeqNo, List<DocumentRecord.Delete> deletes) {}
+    private record BatchRecords(long lastSeqNo, List<DocumentRecord> records) {}
 
     @Override
     public Class<DeletePage> getResponseType() {
@@ -35,25 +41,34 @@ public record DeleteScan(long indexId, long afterSeqNo) implements Request<Delet
         CompletableFuture<DeletePage> page = new CompletableFuture<>();
         log.readBatches(
                 startSeqNo,
-                this::selectDeletes,
+                this::selectRecords,
                 batches -> page.complete(new DeletePage(
                         log.getHistory().epochs(),
                         startSeqNo,
                         batches.isEmpty() ? startSeqNo : batches.getLast().lastSeqNo(),
-                        batches.stream()
-                                .flatMap(batch -> batch.deletes().stream())
-                                .toList())));
+                        log.getHeadSeqNo(),
+                        collectRecords(batches, DocumentRecord.Delete.class),
+                        collectRecords(batches, DocumentRecord.Put.class))));
         return page;
     }
 
-    private BatchDeletes selectDeletes(Batch batch) {
-        return new BatchDeletes(
+    private static <T> List<T> collectRecords(List<BatchRecords> batches, Class<T> type) {
+        return batches.stream()
+                .flatMap(batch -> batch.records().stream())
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+
+    private BatchRecords selectRecords(Batch batch) {
+        return new BatchRecords(
                 batch.lastSeqNo(),
                 batch.decodeRecords().stream()
-                        .filter(record -> record instanceof DocumentRecord.Delete delete
-                                && delete.indexId() == indexId
-                                && delete.seqNo() > afterSeqNo)
-                        .map(DocumentRecord.Delete.class::cast)
+                        .filter(DocumentRecord.class::isInstance)
+                        .map(DocumentRecord.class::cast)
+                        .filter(record -> record.indexId() == indexId
+                                && record.seqNo() > afterSeqNo
+                                && (includesPuts || record instanceof DocumentRecord.Delete))
                         .toList());
     }
 }

@@ -92,6 +92,7 @@ public final class RelayRole implements AutoCloseable {
         log.setRetentionFloor(observer::getReplayFloorSeqNo);
         log.setSyncListener(checkpoint -> observer.onSyncedTick(checkpoint.tick()));
         context.endpoint().onRequest(DeleteScan.class, context.loop(), (_, scan) -> scan.readPage(log));
+        context.endpoint().onRequest(CatalogLookup.class, context.loop(), (_, lookup) -> lookup.readCatalog(log));
         RelayFeed feed = new RelayFeed(context, log, observer::onCatalog, observer::getLosslessRestoreSeqNo);
         observer.onSyncedTick(log.getCheckpoint().tick());
         linkStatus = feed.getLinkStatus();

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -160,6 +161,19 @@ class SegmentLogTest {
         SegmentLog reopened = openLog(disk, "1mb");
         assertThat(reopened.getHeadSeqNo()).isEqualTo(history.getHeadSeqNo());
         assertReadsHistory(reopened, 0, history.getHeadSeqNo());
+    }
+
+    @Test
+    void readsTheCatalogOfAnEarlierPositionWithinRetention() {
+        SegmentLog log = openLog(disk, "128kb");
+        appendDocuments(log, 400, 100);
+        simulation.runFor(Duration.ofSeconds(1));
+        var retained = log.readCatalog(log.getHeadSeqNo() - 1);
+        var expired = log.readCatalog(10);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(retained)
+                .isCompletedWithValue(Optional.of(log.getCheckpoint().catalog()));
+        assertThat(expired).isCompletedWithValue(Optional.empty());
     }
 
     @Test

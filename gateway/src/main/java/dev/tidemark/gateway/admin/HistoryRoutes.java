@@ -1,9 +1,11 @@
 package dev.tidemark.gateway.admin;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.channel.relay.CatalogLookup;
 import dev.tidemark.channel.relay.DeleteScan;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -21,19 +23,21 @@ import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.home.api.GetCatalogRequest;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints through which {@code export} and {@code load} compare a region's history with home's. */
 public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter waiter) {
     private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(10);
+    private static final int CHANGE_PAGE_BYTES = 256 << 10;
 
     /**
      * A region at its read point.
@@ -62,10 +66,20 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                     Layouts.renderMappings(generation.layout()));
         }
 
+        public static List<ServedIndex> describeTargetGenerations(Catalog catalog) {
+            return catalog.indexes().stream()
+                    .map(index -> describeIndex(index, index.getTargetGeneration()))
+                    .toList();
+        }
+
         public boolean hasNameOrAlias(String candidate) {
             return name.equals(candidate) || aliases.contains(candidate);
         }
     }
+
+    /** The indexes at an earlier position, or null if the log lacks it. {@code epochs} are those of the relay's whole log. */
+    public record PastIndexes(
+            List<History.Epoch> epochs, @Nullable List<ServedIndex> indexes) {}
 
     public List<Route> listRoutes() {
         return List.of(
@@ -75,7 +89,12 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                         Access.ADMIN,
                         Set.of("index_id", "after", "cursor"),
                         this::scanChanges),
-                Route.of("GET /_history/{node}/deletes", Access.ADMIN, Set.of("index_id", "after"), this::scanDeletes));
+                Route.of("GET /_history/{node}/indexes", Access.ADMIN, Set.of("at"), this::describePastIndexes),
+                Route.of(
+                        "GET /_history/{node}/deletes",
+                        Access.ADMIN,
+                        Set.of("index_id", "after", "puts"),
+                        this::scanDeletes));
     }
 
     /** Home is read last, so that a region which follows it has no epoch that it lacks. */
@@ -97,16 +116,28 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                         point.tick().seqNo(), point.catalog().history().epochs(), homeEpochs, listRelays(), indexes)));
     }
 
-    private CompletableFuture<RestResponse> scanDeletes(RestRequest request) {
+    private <R> CompletableFuture<R> callRelay(RestRequest request, Request<R> call) {
         String node = request.getPathVariable("{node}");
         if (!listRelays().contains(node)) {
             throw ApiException.illegalArgument("unknown relay [" + node + "]; expected one of " + listRelays());
         }
+        return context.endpoint().call(new Address(node, Role.RELAY), Lane.BULK, call, SCAN_TIMEOUT);
+    }
+
+    private CompletableFuture<RestResponse> describePastIndexes(RestRequest request) {
+        return callRelay(request, new CatalogLookup(request.getParameter("at", Long::parseLong, 0L)))
+                .thenApply(past -> new PastIndexes(
+                        past.epochs(),
+                        past.catalog() == null ? null : ServedIndex.describeTargetGenerations(past.catalog())))
+                .thenApply(past -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(past)));
+    }
+
+    private CompletableFuture<RestResponse> scanDeletes(RestRequest request) {
         DeleteScan scan = new DeleteScan(
                 request.getParameter("index_id", Long::parseLong, 0L),
-                request.getParameter("after", Long::parseLong, 0L));
-        return context.endpoint()
-                .call(new Address(node, Role.RELAY), Lane.BULK, scan, SCAN_TIMEOUT)
+                request.getParameter("after", Long::parseLong, 0L),
+                request.getBoolean("puts", false));
+        return callRelay(request, scan)
                 .thenApply(page -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(page)));
     }
 
@@ -121,12 +152,13 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                 .thenCompose(point -> home.callIdempotent(
                         request,
                         new BackfillRequest(
-                                indexId, range, afterSeqNo, point.tick().seqNo(), 1)))
+                                indexId, range, afterSeqNo, point.tick().seqNo(), CHANGE_PAGE_BYTES)))
                 .thenApply(chunk -> {
                     ObjectNode body = Json.MAPPER.createObjectNode();
-                    ArrayNode ids = body.putArray("ids");
-                    RecordCodec.decodeRecords(chunk.payload())
-                            .forEach(record -> ids.add(((DocumentRecord) record).id()));
+                    RecordCodec.decodeRecords(chunk.payload()).stream()
+                            .map(DocumentRecord.class::cast)
+                            .min(Comparator.comparingLong(DocumentRecord::seqNo))
+                            .ifPresent(record -> body.put("id", record.id()).put("seq_no", record.seqNo()));
                     long endHash = chunk.range().end();
                     body.put("cursor", endHash == HashRange.HASH_COUNT ? null : Long.toString(endHash));
                     return RestResponse.ofJson(200, body);

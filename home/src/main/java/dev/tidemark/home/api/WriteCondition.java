@@ -24,6 +24,11 @@ public record WriteCondition(
         this(versionType, version, ifSeqNo, ifPrimaryTerm, null, false);
     }
 
+    /** Returns whether the write restores one that home has lost, as a row of an export does. */
+    public boolean restoresLostWrite() {
+        return allowRecreate && ifMaxSeqNo != null;
+    }
+
     /** Who assigns the version. */
     public enum VersionType {
         /** Home, by incrementing. */

@@ -147,7 +147,12 @@ public final class Proposer {
         return appendedSeqNo;
     }
 
-    /** Returns a position after which no record, proposed or committed, has created the index or changed one of its documents. */
+    /** Raises {@link #getWriteSeqNoBound} to {@code record}. */
+    void recordNewWrite(DocumentRecord record) {
+        lastWriteSeqNosByIndexId.put(record.indexId(), record.seqNo());
+    }
+
+    /** Returns a position after which the index was neither created nor written, except to restore a lost write. Proposed records count. */
     public long getWriteSeqNoBound(long indexId) {
         return lastWriteSeqNosByIndexId.getOrDefault(indexId, Math.max(indexId, inheritedSeqNo));
     }
@@ -174,7 +179,7 @@ public final class Proposer {
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
     public void proposeDocument(DocumentRecord record, @Nullable SourceDelta delta, int recordBytes, double cost) {
         addRecord(record);
-        lastWriteSeqNosByIndexId.put(record.indexId(), record.seqNo());
+
         if (delta != null) {
             open.deltasBySeqNo.put(record.seqNo(), delta);
         }

@@ -3,6 +3,7 @@ package dev.tidemark.home.sequencer;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
+import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.api.WriteDelivery;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
@@ -293,6 +294,10 @@ public final class Sequencer {
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.proposeDocument(record, change.delta(), recordBytes, cost);
+                WriteCondition condition = item.getOperation().condition();
+                if (condition == null || !condition.restoresLostWrite()) {
+                    proposer.recordNewWrite(record);
+                }
                 queue.updateExpectedRecordBytes(item, change.weightedBytes());
                 completeItem(item, result);
             }

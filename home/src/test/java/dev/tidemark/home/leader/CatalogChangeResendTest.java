@@ -24,6 +24,7 @@ import dev.tidemark.home.api.ReseedRequest;
 import dev.tidemark.home.api.UpdateAliasesRequest;
 import dev.tidemark.home.api.UpdateAliasesRequest.Action;
 import dev.tidemark.home.api.UpdateSettingsRequest;
+import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.transport.Lane;
@@ -233,6 +234,12 @@ class CatalogChangeResendTest {
 
         long checkedSeqNo = home.getApplied().seqNo();
         deleteDocument("next");
+        WriteCondition restoring = new WriteCondition(WriteCondition.VersionType.INTERNAL, null, null, null, 0L, true);
+        assertThat(home.write(new WriteOperation(
+                                WriteOperation.Type.DELETE, "items", "exported", new byte[0], restoring))
+                        .getFirst()
+                        .seqNo())
+                .isGreaterThan(checkedSeqNo);
         home.awaitResponse(sendChange(change, home::send, checkedSeqNo));
         assertThat(getCatalog().findIndex("shop").map(IndexMetadata::name).orElse(""))
                 .isEqualTo(movesAlias ? "next" : "");

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * The first line of an export, whose rows are the changes of {@code index} after {@code afterSeqNo} through {@code
  * watermark}, in the history of {@code epochs}.
  *
- * @param backupIndex the same index in the backup, or null if it was created later
+ * @param baseSeqNo the position at which the index had {@code baseIndex}, and the aliases were {@code baseIndexNamesByAlias}
+ * @param baseIndex null if the index was created later
  * @param regionAliases those of every index. One that has moved is left to the export of its new index.
- * @param backupIndexNamesByAlias the aliases of the backup
  */
 public record ExportHeader(
         int formatVersion,
@@ -20,9 +20,10 @@ public record ExportHeader(
         long watermark,
         List<History.Epoch> epochs,
         ServedIndex index,
-        @Nullable ServedIndex backupIndex,
+        long baseSeqNo,
+        @Nullable ServedIndex baseIndex,
         List<String> regionAliases,
-        Map<String, String> backupIndexNamesByAlias) {
+        Map<String, String> baseIndexNamesByAlias) {
     /** The only property of the line. */
     public static final String PROPERTY_NAME = "_export";
 

@@ -28,6 +28,8 @@ public final class ExportTarget {
     /** A change of leader also fails a condition, because the new leader does not know which indexes were written last. */
     private static final int MAX_REPLACEMENT_ATTEMPTS = 3;
 
+    private record NewWrite(String indexName, String id, long seqNo) {}
+
     private final RestTarget gateway;
     private final ExportHeader header;
     private final ServedIndex exported;
@@ -84,6 +86,11 @@ public final class ExportTarget {
         return exported.name();
     }
 
+    /** Returns whether the file has the definitions at the last shared position. Otherwise either side of a difference may be newer. */
+    private boolean hasBase() {
+        return header.baseSeqNo() == sharedSeqNo;
+    }
+
     private boolean hasWholeIndex() {
         return exported.id() > header.afterSeqNo();
     }
@@ -117,21 +124,30 @@ public final class ExportTarget {
     }
 
     /**
-     * Sends a change that deletes {@code indexes} or takes aliases from them. Home executes it only if they have no write above the
-     * position that was checked here.
+     * Sends a change that deletes {@code indexes} or takes aliases from them. Home executes it only if every write to them after the shared
+     * position is a row of an export, which the leader knows for its own term.
      */
     private void replaceIndexes(List<ServedIndex> indexes, String manualChange, String method, String path, Object body)
             throws IOException {
         for (int attempt = 1; ; attempt++) {
             RegionHistory region = fetchCurrentHistory();
+            NewWrite earliest = new NewWrite("", "", region.watermark() + 1);
             for (ServedIndex index : indexes) {
                 if (region.indexes().stream().noneMatch(current -> current.id() == index.id())) {
                     throw new IOException("index [" + index.name() + "] was deleted during this load; load again");
                 }
-                requireNoNewWrite(index, manualChange);
+                earliest = findEarliestWrite(index, earliest);
             }
-            RestResponse response =
-                    gateway.execute(RestRequest.create(method, path + "?if_max_seq_no=" + region.watermark(), body));
+            RestResponse response = gateway.execute(
+                    RestRequest.create(method, path + "?if_max_seq_no=" + (earliest.seqNo() - 1), body));
+            if (response.status() == 409 && earliest.seqNo() <= region.watermark()) {
+                throw new IOException(
+                        "index [" + earliest.indexName() + "] has writes of the recovered home, above seq_no "
+                                + sharedSeqNo + ", the first to [" + earliest.id()
+                                + "], but the export replaces it; " + manualChange
+                                + ", load again, and repeat the writes that clients have made to it. The rows of its own export"
+                                + " also count if home has changed its leader since their load");
+            }
             if (response.status() != 409 || attempt == MAX_REPLACEMENT_ATTEMPTS) {
                 response.requireJson();
                 return;
@@ -139,18 +155,21 @@ public final class ExportTarget {
         }
     }
 
-    /** Fails if the recovered home has saved a write or a delete in {@code index}. The operator must then make {@code change}. */
-    private void requireNoNewWrite(ServedIndex index, String change) throws IOException {
+    /** Returns the first write or delete in {@code index} after the shared position, or {@code bound} if that is earlier. */
+    private NewWrite findEarliestWrite(ServedIndex index, NewWrite bound) throws IOException {
+        NewWrite earliest = bound;
         String path = "/_history/changes?index_id=" + index.id() + "&after=" + sharedSeqNo + "&cursor=";
         for (String cursor = "0"; cursor != null; ) {
             JsonNode page = sendIdempotent("GET", path + cursor, "");
-            if (!page.required("ids").isEmpty()) {
-                throw new IOException("index [" + index.name() + "] has writes of the recovered home, above seq_no "
-                        + sharedSeqNo + ", such as to " + page.get("ids") + ", but the export replaces it; " + change
-                        + ", load again, and repeat those writes");
+            if (page.has("seq_no") && page.get("seq_no").asLong() < earliest.seqNo()) {
+                earliest = new NewWrite(
+                        index.name(),
+                        page.required("id").asString(),
+                        page.get("seq_no").asLong());
             }
             cursor = page.required("cursor").stringValue(null);
         }
+        return earliest;
     }
 
     private void deletePredecessor(ServedIndex predecessor) throws IOException {
@@ -160,16 +179,16 @@ public final class ExportTarget {
 
     /** A setting that did not change after the backup keeps the value that home has, which may be newer. */
     private void updateSettings(ServedIndex existing, boolean repeatsLoad) throws IOException {
-        ServedIndex original = header.backupIndex();
+        ServedIndex original = hasBase() ? header.baseIndex() : null;
         ObjectNode changes = Json.MAPPER.createObjectNode();
         for (String name : DYNAMIC_SETTINGS) {
             JsonNode value = exported.settings().path(name);
             JsonNode homeValue = existing.settings().path(name);
-            JsonNode backupValue = original == null ? null : original.settings().path(name);
-            if (value.equals(homeValue) || value.equals(backupValue)) {
+            JsonNode baseValue = original == null ? null : original.settings().path(name);
+            if (value.equals(homeValue) || value.equals(baseValue)) {
                 continue;
             }
-            if (homeValue.equals(backupValue) && !repeatsLoad) {
+            if (homeValue.equals(baseValue) && !repeatsLoad) {
                 changes.set(name, value.isMissingNode() ? changes.nullNode() : value);
             } else {
                 conflicts.add("had another value of the setting [" + name + "]");
@@ -214,17 +233,19 @@ public final class ExportTarget {
         return List.of(((ObjectNode) index.settings().deepCopy()).remove(DYNAMIC_SETTINGS), index.mappings());
     }
 
-    private List<String> listBackupAliases() {
-        return header.backupIndex() == null ? List.of() : header.backupIndex().aliases();
+    private List<String> listBaseAliases() {
+        return !hasBase() || header.baseIndex() == null
+                ? List.of()
+                : header.baseIndex().aliases();
     }
 
     private void removeAliases(ServedIndex existing, boolean repeatsLoad) throws IOException {
         ArrayNode actions = Json.MAPPER.createArrayNode();
-        for (String alias : listBackupAliases()) {
+        for (String alias : hasBase() ? listBaseAliases() : existing.aliases()) {
             if (!existing.aliases().contains(alias) || header.regionAliases().contains(alias)) {
                 continue;
             }
-            if (repeatsLoad) {
+            if (repeatsLoad || !hasBase()) {
                 conflicts.add("lacked the alias [" + alias + "]");
             } else {
                 addAliasAction(actions, "remove", existing, alias);
@@ -240,17 +261,19 @@ public final class ExportTarget {
         ArrayNode actions = Json.MAPPER.createArrayNode();
         Set<ServedIndex> previousHolders = new LinkedHashSet<>();
         for (String alias : exported.aliases()) {
-            if (listBackupAliases().contains(alias) || existing.aliases().contains(alias)) {
+            if (listBaseAliases().contains(alias) || existing.aliases().contains(alias)) {
                 continue;
             }
             ServedIndex holder = homeIndexes.stream()
                     .filter(index -> index.aliases().contains(alias))
                     .findFirst()
                     .orElse(null);
-            if (repeatsLoad
-                    || (holder != null
-                            && !holder.name()
-                                    .equals(header.backupIndexNamesByAlias().get(alias)))) {
+            boolean hasBaseHolder = hasBase()
+                    ? holder == null
+                            || holder.name()
+                                    .equals(header.baseIndexNamesByAlias().get(alias))
+                    : holder == null && createdIndex;
+            if (repeatsLoad || !hasBaseHolder) {
                 conflicts.add("had the alias [" + alias + "]");
                 continue;
             }

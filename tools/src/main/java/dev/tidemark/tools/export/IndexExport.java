@@ -6,6 +6,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.gateway.admin.HistoryRoutes.PastIndexes;
 import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
 import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
 import dev.tidemark.home.backup.Backup;
@@ -16,12 +17,15 @@ import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /**
  * Writes the changes of one index that a region holds beyond the history that it shares with a backup and with home.
@@ -36,9 +40,16 @@ public final class IndexExport {
 
     private final RestTarget gateway;
     private final Backup backup;
+    /** Its watermark is the end of the relays' logs. Searches answer at {@code readPointSeqNo}. */
     private final RegionHistory region;
+
+    private final long readPointSeqNo;
+    /** The last position of each id that was written after the read point. */
+    private final Map<String, Long> tailSeqNosById = new HashMap<>();
+
     private final ExportHeader header;
     private final long sharedBackupSeqNo;
+    private final boolean backupHasIndex;
     /** The position through which home or the backup has the tombstones of the region's history. */
     private final long knownTombstonesSeqNo;
 
@@ -49,7 +60,9 @@ public final class IndexExport {
     public IndexExport(RestTarget gateway, Backup backup, String indexName) throws IOException {
         this.gateway = gateway;
         this.backup = backup;
-        region = fetchHistory(gateway);
+        RegionHistory readPoint = fetchHistory(gateway);
+        readPointSeqNo = readPoint.watermark();
+        region = new RelayDeletes(gateway, readPoint, 0).findLogEnd();
         ServedIndex index = region.indexes().stream()
                 .filter(candidate -> candidate.hasNameOrAlias(indexName))
                 .findFirst()
@@ -73,26 +86,47 @@ public final class IndexExport {
                     + backup.manifest().seqNo() + ", so it has nothing to export");
         }
         knownTombstonesSeqNo = sharedHomeSeqNo;
-        Map<String, String> backupIndexNamesByAlias = new TreeMap<>();
-        backupCatalog
-                .indexes()
-                .forEach(saved -> saved.aliases().forEach(alias -> backupIndexNamesByAlias.put(alias, saved.name())));
-        ServedIndex backupIndex = backupCatalog
-                .findIndex(index.id())
-                .filter(found -> found.id() <= sharedBackupSeqNo)
-                .map(found -> ServedIndex.describeIndex(found, found.getTargetGeneration()))
-                .orElse(null);
+        backupHasIndex = index.id() <= sharedBackupSeqNo
+                && backupCatalog.findIndex(index.id()).isPresent();
+        // The definitions where the histories part tell a lost change from one at the recovered home.
+        Optional<List<ServedIndex>> baseIndexes = sharedHomeSeqNo == sharedBackupSeqNo
+                        && sharedBackupSeqNo == backup.manifest().seqNo()
+                ? Optional.of(ServedIndex.describeTargetGenerations(backupCatalog))
+                : fetchPastIndexes(sharedHomeSeqNo);
+        Map<String, String> baseIndexNamesByAlias = new TreeMap<>();
+        ServedIndex baseIndex = null;
+        for (ServedIndex past : baseIndexes.orElse(List.of())) {
+            past.aliases().forEach(alias -> baseIndexNamesByAlias.put(alias, past.name()));
+            baseIndex = past.id() == index.id() ? past : baseIndex;
+        }
         header = new ExportHeader(
                 ExportHeader.FORMAT_VERSION,
                 afterSeqNo,
                 region.watermark(),
                 region.epochs(),
                 index,
-                backupIndex,
+                baseIndexes.isPresent() ? sharedHomeSeqNo : 0,
+                baseIndex,
                 region.indexes().stream()
                         .flatMap(other -> other.aliases().stream())
                         .toList(),
-                backupIndexNamesByAlias);
+                baseIndexNamesByAlias);
+    }
+
+    private Optional<List<ServedIndex>> fetchPastIndexes(long seqNo) throws IOException {
+        for (String relay : region.relays()) {
+            String path = "/_history/" + RestRequest.encodeSegment(relay) + "/indexes?at=" + seqNo;
+            RestResponse response =
+                    gateway.executeWithRetries(RestRequest.create("GET", path), RelayDeletes.RELAY_RETRY_TIMEOUT);
+            if (response.isSuccessful()) {
+                PastIndexes past = Json.MAPPER.readValue(response.body(), PastIndexes.class);
+                if (past.indexes() != null
+                        && new History(region.epochs()).findCommonSeqNo(seqNo, new History(past.epochs())) == seqNo) {
+                    return Optional.of(past.indexes());
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     static RegionHistory fetchHistory(RestTarget gateway) throws IOException {
@@ -108,9 +142,13 @@ public final class IndexExport {
      */
     public String writeRows(Writer output, boolean allowsMissingDeletes, Consumer<String> log) throws IOException {
         writeLine(output, Map.of(ExportHeader.PROPERTY_NAME, header));
-        long lastMissingSeqNo = new RelayDeletes(gateway, region, header.index().id())
-                .scanDeletes(
-                        Math.max(header.afterSeqNo(), header.index().id()), deletes -> exportDeletes(deletes, output));
+        RelayDeletes logs = new RelayDeletes(gateway, region, header.index().id());
+        exportTail(logs, output, log);
+        long lastMissingSeqNo = logs.scanRecords(
+                Math.max(header.afterSeqNo(), header.index().id()),
+                readPointSeqNo,
+                false,
+                deletes -> exportDeletes(deletes, output));
         if (lastMissingSeqNo > 0) {
             String gap = "the relays' logs lack records through seq_no " + lastMissingSeqNo
                     + ", so an id that was both created and deleted"
@@ -133,6 +171,42 @@ public final class IndexExport {
 
         return putCount + " documents and " + deleteCount + " deletes, from after seq_no " + header.afterSeqNo()
                 + " through " + region.watermark();
+    }
+
+    /** Exports the writes that no search shows. It scans twice, because a file must have only the last row of an id. */
+    private void exportTail(RelayDeletes logs, Writer output, Consumer<String> log) throws IOException {
+        long afterSeqNo = Math.max(header.afterSeqNo(), readPointSeqNo);
+        long lastMissingSeqNo = logs.scanRecords(
+                afterSeqNo,
+                region.watermark(),
+                true,
+                records -> records.forEach(record -> tailSeqNosById.merge(record.id(), record.seqNo(), Math::max)));
+        logs.scanRecords(afterSeqNo, region.watermark(), true, records -> {
+            for (DocumentRecord record : records) {
+                if (record.seqNo() == tailSeqNosById.getOrDefault(record.id(), 0L)) {
+                    exportRecord(record, output);
+                }
+            }
+        });
+        if (putCount + deleteCount != tailSeqNosById.size()) {
+            throw new IOException("a relay failed while its log was read; export again");
+        }
+        if (lastMissingSeqNo > 0) {
+            log.accept("no running relay has some of the records between the read point " + readPointSeqNo
+                    + " and seq_no " + lastMissingSeqNo + "; another region may have them");
+        }
+    }
+
+    private void exportRecord(DocumentRecord record, Writer output) throws IOException {
+        ObjectNode row = Json.MAPPER.createObjectNode().put("_id", record.id()).put("_version", record.version());
+        if (record instanceof DocumentRecord.Put put) {
+            row.putRawValue("_source", new RawValue(new String(put.source(), UTF_8)));
+            putCount++;
+        } else {
+            row.putNull("_source");
+            deleteCount++;
+        }
+        writeLine(output, row);
     }
 
     private void exportPuts(Writer output) throws IOException {
@@ -158,8 +232,10 @@ public final class IndexExport {
             }
             for (JsonNode hit : hits) {
                 lastSeqNo = hit.requiredAt("/sort/0").asLong();
-                writeLine(output, ((ObjectNode) hit).retain("_id", "_version", "_source"));
-                putCount++;
+                if (!tailSeqNosById.containsKey(hit.required("_id").asString())) {
+                    writeLine(output, ((ObjectNode) hit).retain("_id", "_version", "_source"));
+                    putCount++;
+                }
             }
             pageSize = Math.min(MAX_HIT_PAGE_SIZE, pageSize + 1);
         }
@@ -167,7 +243,7 @@ public final class IndexExport {
 
     /** Without the log, a delete shows only as an id of the backup that the region lacks. */
     private void deriveDeletes(Writer output) throws IOException {
-        if (header.backupIndex() != null) {
+        if (backupHasIndex) {
             backup.scanDocuments(
                     header.index().id(),
                     records -> exportDeletes(
@@ -194,7 +270,8 @@ public final class IndexExport {
             }
             JsonNode results = parseRead(response).required("docs");
             for (int index = 0; index < page.size(); index++) {
-                if (!results.required(index).required("found").asBoolean()) {
+                if (!results.required(index).required("found").asBoolean()
+                        && !tailSeqNosById.containsKey(page.get(index).id())) {
                     ObjectNode row = Json.MAPPER
                             .createObjectNode()
                             .put("_id", page.get(index).id());
@@ -225,8 +302,8 @@ public final class IndexExport {
         }
         JsonNode body = LiteralJson.readTree(new String(response.body(), UTF_8), HIT_DEPTH);
         long watermark = body.requiredAt("/_replication/watermark").asLong();
-        if (watermark != region.watermark()) {
-            throw new IOException("the region's watermark rose from " + region.watermark() + " to " + watermark
+        if (watermark != readPointSeqNo) {
+            throw new IOException("the region's watermark rose from " + readPointSeqNo + " to " + watermark
                     + ", so it still follows a home");
         }
         return body;

@@ -12,12 +12,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the deletes of one index from the logs of a region's relays. Not thread-safe. */
+/** Reads the deletes of one index, and its puts above the read point, from the logs of a region's relays. Not thread-safe. */
 final class RelayDeletes {
-    private static final Duration RELAY_RETRY_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration RELAY_RETRY_TIMEOUT = Duration.ofSeconds(5);
 
     private final RestTarget gateway;
     private final RegionHistory region;
@@ -32,27 +33,41 @@ final class RelayDeletes {
         relays = new ArrayList<>(region.relays());
     }
 
-    /** Passes the deletes through the watermark to {@code consumer}. Returns the last position that no log has, or 0. */
-    long scanDeletes(long afterSeqNo, IOConsumer<List<DocumentRecord.Delete>> consumer) throws IOException {
+    /** Returns the region with the position and the epochs at the end of its longest log, which may follow the last tick. */
+    RegionHistory findLogEnd() throws IOException {
+        RegionHistory end = region;
+        for (String relay : relays) {
+            DeletePage page = fetchPage(relay, region.watermark(), false);
+            if (page != null && page.headSeqNo() > end.watermark()) {
+                end = new RegionHistory(
+                        page.headSeqNo(), page.epochs(), region.homeEpochs(), region.relays(), region.indexes());
+            }
+        }
+        return end;
+    }
+
+    /** Passes the records through {@code lastSeqNo} to {@code consumer}. Returns the last position that no log has, or 0. */
+    long scanRecords(long afterSeqNo, long lastSeqNo, boolean includesPuts, IOConsumer<List<DocumentRecord>> consumer)
+            throws IOException {
         long lastMissingSeqNo = 0;
-        for (long seqNo = afterSeqNo; seqNo < region.watermark(); ) {
-            DeletePage page = findNextPage(seqNo);
-            if (page == null || page.afterSeqNo() >= region.watermark()) {
-                return region.watermark();
+        for (long seqNo = afterSeqNo; seqNo < lastSeqNo; ) {
+            DeletePage page = findNextPage(seqNo, includesPuts);
+            if (page == null || page.afterSeqNo() >= lastSeqNo) {
+                return lastSeqNo;
             }
             lastMissingSeqNo = page.afterSeqNo() > seqNo ? page.afterSeqNo() : lastMissingSeqNo;
-            consumer.accept(page.deletes().stream()
-                    .filter(delete -> delete.seqNo() <= region.watermark())
+            consumer.accept(Stream.<DocumentRecord>concat(page.deletes().stream(), page.puts().stream())
+                    .filter(record -> record.seqNo() <= lastSeqNo)
                     .toList());
             seqNo = page.lastSeqNo();
         }
         return lastMissingSeqNo;
     }
 
-    private @Nullable DeletePage findNextPage(long afterSeqNo) throws IOException {
+    private @Nullable DeletePage findNextPage(long afterSeqNo, boolean includesPuts) throws IOException {
         DeletePage earliest = null;
         for (String relay : List.copyOf(relays)) {
-            DeletePage page = fetchPage(relay, afterSeqNo);
+            DeletePage page = fetchPage(relay, afterSeqNo, includesPuts);
             if (page != null && (earliest == null || page.afterSeqNo() < earliest.afterSeqNo())) {
                 earliest = page;
                 relays.remove(relay);
@@ -66,12 +81,12 @@ final class RelayDeletes {
     }
 
     /** Returns null if the relay is down, has no further record, or has followed another history. */
-    private @Nullable DeletePage fetchPage(String relay, long afterSeqNo) throws IOException {
+    private @Nullable DeletePage fetchPage(String relay, long afterSeqNo, boolean includesPuts) throws IOException {
         RestResponse response = gateway.executeWithRetries(
                 RestRequest.create(
                         "GET",
                         "/_history/" + RestRequest.encodeSegment(relay) + "/deletes?index_id=" + indexId + "&after="
-                                + afterSeqNo),
+                                + afterSeqNo + "&puts=" + includesPuts),
                 RELAY_RETRY_TIMEOUT);
         if (!response.isSuccessful()) {
             return null;

@@ -36,7 +36,7 @@ enum EnclosedLines {
     }
 
     private static EnclosedLines classifyLine(String[] lineCells, List<String> recordCells, boolean hasPaddedCells) {
-        if (lineCells.length != recordCells.size()) {
+        if (lineCells.length > recordCells.size()) {
             return CELL_TEXT;
         }
         boolean hasRecordNumber = false;
@@ -58,7 +58,9 @@ enum EnclosedLines {
                 hasTextForNumber = true;
             }
         }
-        if (hasTextForNumber && !hasOtherNumber) {
+        // A row may omit its last cells, but only a number of its own shows that.
+        boolean isPartialText = lineCells.length < recordCells.size() && (lineCells.length == 1 || !hasOtherNumber);
+        if (isPartialText || (hasTextForNumber && !hasOtherNumber)) {
             return CELL_TEXT;
         }
         return hasRecordNumber || hasOtherNumber ? ROWS : AMBIGUOUS;

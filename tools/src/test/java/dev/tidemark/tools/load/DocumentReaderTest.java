@@ -428,6 +428,12 @@ class DocumentReaderTest {
     }
 
     @Test
+    void stopsIfTwoQuotesMayEncloseShortRows() {
+        assertThatThrownBy(() -> readAll("id,title,note\n1,\"Retro desk\n2,Lamp\n3,TV 27\",used\n"))
+                .hasMessageContaining("--quotes");
+    }
+
+    @Test
     void keepsCodesThatLookLikeExponents() throws IOException {
         String row = "{\"sku\":[\"1000\",\"12E3\",\"000E12\"]}";
         assertThat(readAll(row)).containsExactly(row);
