@@ -73,7 +73,7 @@ class ClientExamplesIT {
                 .build()) {
             OpenSearchClient client = new OpenSearchClient(transport)
                     .withTransportOptions(TransportOptions.builder()
-                            .addHeader("X-Tidemark-Min-Watermark", "1000000000")
+                            .addHeader("X-Tidemark-Min-Watermark", "9000000000000000")
                             .build());
 
             assertThatExceptionOfType(ResponseException.class)

@@ -89,7 +89,7 @@ class SlowLinkTest {
         link.setCapacity(15);
         recorder.runWrites(Duration.ofSeconds(6), 50_000);
 
-        assertThatThrownBy(() -> assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(2_000)))
+        assertThatThrownBy(() -> assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofSeconds(2)))
                 .isInstanceOf(AssertionError.class);
     }
 
