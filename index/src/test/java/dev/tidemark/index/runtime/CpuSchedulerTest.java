@@ -66,6 +66,16 @@ class CpuSchedulerTest {
     }
 
     @Test
+    void delayedSearchesThrottleTheLiveStreamOfARebuildUntilItServes() {
+        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).live());
+        delaySearches();
+        waitUntil(building::isSleeping);
+
+        scheduler.setBackgroundShards(Set.of());
+        assertStopsSleeping(building);
+    }
+
+    @Test
     void delayedSearchesThrottleTheScanOfARebuild() {
         BusyTask scan = startBusyTask(scheduler.getScanExecutor());
         delaySearches();
