@@ -2,7 +2,10 @@
 
 The id was created again while `allow_recreate` was briefly on. After the first load, one alias moves to a third index, another
 moves back, and a setting is reverted. With --control the setting stays on, and nothing changes between the loads.
+With --no-rows, no document changes after the backup.
 """
+
+import sys
 
 from harness import IS_CONTROL, Cluster, run_reproduction
 from operator_support import (
@@ -19,6 +22,8 @@ from operator_support import (
     write_bulk,
 )
 
+HAS_ROWS = "--no-rows" not in sys.argv
+
 
 def move_alias(url: str, alias: str, index: str) -> None:
     actions = [{"remove": {"index": "*", "alias": alias}}, {"add": {"index": index, "alias": alias}}]
@@ -30,11 +35,12 @@ def reproduce() -> list[str]:
         url, export_file = cluster.get_url(), cluster.directory / "v2.ndjson"
         create_index(url, "v1", aliases={"advanced": {}, "reverted": {}})
         create_index(url, "v2")
-        write_bulk(url, "v2", {"relisted": None})
+        write_bulk(url, "v2", {"relisted": None if HAS_ROWS else {"price": 1}})
         backup_directory = create_backup(cluster)
         require_success("PUT", f"{url}/v2/_settings", {"allow_recreate": True, "skip_writes_to_deleted": True})
-        require_success("PUT", f"{url}/v2/_create/relisted", {"price": 1})
-        write_bulk(url, "v2", {"created": {"price": 1}})
+        if HAS_ROWS:
+            require_success("PUT", f"{url}/v2/_create/relisted", {"price": 1})
+            write_bulk(url, "v2", {"created": {"price": 1}})
         if not IS_CONTROL:
             require_success("PUT", f"{url}/v2/_settings", {"allow_recreate": False})
         for alias in ("advanced", "reverted"):

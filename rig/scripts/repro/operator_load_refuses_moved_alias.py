@@ -2,9 +2,13 @@
 
 After the backup, listings-v1 gets a write, the alias moves to listings-v2, and one listing is deleted through it.
 No client writes after the restore. With --control, the two exports are loaded in the opposite order.
+With --leader-change, the leader restarts after each load.
 """
 
-from harness import IS_CONTROL, Cluster, run_reproduction
+import sys
+
+from harness import IS_CONTROL, Cluster, run_reproduction, wait_until
+from library_support import wait_for_green
 from operator_support import (
     create_backup,
     create_index,
@@ -53,7 +57,15 @@ def reproduce() -> list[str]:
         files = {index: cluster.directory / f"{index}.ndjson" for index in INDEXES}
         run_parallel(lambda index: run_export(url, backup_directory, index, files[index]).check_returncode(), INDEXES)
         run_reseed(url)
-        results = [run_load(url, index, files[index]) for index in (INDEXES[::-1] if IS_CONTROL else INDEXES)]
+        results = []
+        for index in INDEXES[::-1] if IS_CONTROL else INDEXES:
+            results.append(run_load(url, index, files[index]))
+            if "--leader-change" in sys.argv:
+                leader = wait_until(cluster.get_leader, 30)
+                cluster.run_local("stop", leader)
+                cluster.run_local("start", leader)
+                if not wait_for_green(url):
+                    raise RuntimeError("the region is not green after the leader's restart")
         refresh_region(url)
         actual_sources = read_sources(url, "listings")
         if actual_sources == expected_sources and not any(result.returncode for result in results):
