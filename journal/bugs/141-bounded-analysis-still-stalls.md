@@ -23,3 +23,5 @@ covers the search and the dry run; `SearchBudgetsTest.sharesOneAnalysisBudgetAmo
 
 **Rejected or tried in vain:** A limit in proportion to a document's size, of 25,000,000 steps and 2,000 per byte: it refused
 documents well within the documented limits on tokens and patterns.
+
+The script `stress_accepted_documents_delay_replicas` shows what remains, and is expected to fail.

@@ -16,3 +16,5 @@ succeeds only if every record from there on is such a row.
 **What remains.** After a change of leader between the two loads, the second still fails, and names that cause. The operator must then move the alias.
 
 **Considered in vain.** A checksum of v1's rows in v2's file differs as soon as one row is a no-op. Taking the alias off v1 first stops its readers.
+
+The variant `--leader-change` shows that, and is expected to fail.

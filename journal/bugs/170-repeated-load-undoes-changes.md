@@ -14,3 +14,5 @@ row. It names what it has kept, and exits with 1.
 **Cost.** If a load is killed between its last row and its aliases, the operator must move them.
 
 **What remains.** An export without rows, of an index that the backup has, leaves no trace. Its second load moves an alias again that was moved back.
+
+The variant `--no-rows` shows that, and is expected to fail.

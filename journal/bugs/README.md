@@ -1,7 +1,7 @@
 # Bugs
 
 Every bug found in 0.2.0 (`67681933`) or since, by independent model testers or in the project's own records. A number links to the
-bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` only if all of it is.
+bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` only if all of it is. The number 160 is unused.
 
 - **Class:** *loss* of confirmed data, *wrong* answer, *leak*, *crash*, *stall*, or another broken *promise*.
 - **Scripts** are in [`rig/scripts/repro`](../../docs/reproductions.md). Their runner reads these tables, and expects the scripts of an `open` bug to fail,
@@ -20,7 +20,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [3](003-refresh-misses-timed-out-write.md) | fixed | wrong | `_refresh` shows a timed-out write as absent, and it then appears. | `logfaults_refresh_misses_timed_out_write` † |
 | [4](004-dry-run-on-deposed-leader.md) | fixed | wrong | A deposed leader answers dry runs from its old store. | `partition_dry_run_reads_deposed_leader` |
 | [5](005-safe-to-stop-too-early.md) | fixed | wrong | A node is `safe_to_stop` while it serves the only copy. | `partition_drain_safe_to_stop_too_early` |
-| [6](006-watermark-falls-after-a-move.md) | open | wrong | A relay returns to an earlier machine: the watermark falls, and a deleted document is back. Remaining: in the model, three successive disk losses among partitioned relays reuse an incarnation number (`read_point RESTARTS=3 ONE_GATEWAY`). | none; fixed part: `history_known14_watermark_decreases` |
+| [6](006-watermark-falls-after-a-move.md) | fixed | wrong | A relay returns to an earlier machine: the watermark falls, and a deleted document is back. In the model, three disk losses also reused an incarnation number. | `history_known14_watermark_decreases` |
 | [7](007-refresh-without-searchable-shard.md) | fixed | wrong | `refresh` and index creation report success while a shard cannot be searched. | `history_refresh_succeeds_without_searchable_shard` |
 | [8](008-delete-by-query-deletes-non-matches.md) | fixed | loss | `_delete_by_query` matches 10,000 documents and deletes all 40,000, with no fault. `now` also advances between its pages. | `search_delete_by_query_deletes_non_matches` `recheck_known_s4_now_advances` |
 | [9](009-paging-omits-missing-values.md) | fixed | wrong | A scroll or `search_after` by a date or long returns 150 of 1,000 documents once they are flushed. | `search_paging_omits_missing_values` |
@@ -30,8 +30,8 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [13](013-date-range-numeric-bounds.md) | fixed | wrong | `date_range` misreads numeric bounds. Five smaller differences from OpenSearch. | `search_date_range_numeric_bounds` |
 | [14](014-scroll-ignores-freshness.md) | fixed | wrong | A scroll ignores the freshness headers. | `region_scroll_ignores_freshness_headers` |
 | [15](015-float-paging-rounds-twice.md) | fixed | wrong | Paging by a float omits hits or loops at one value, which is rounded twice. | `recheck_float_sort_paging` |
-| [16](016-unconfirmed-field-changes.md) | open | wrong | Four mapping changes empty a field unconfirmed, so `must_not` returns banned listings. Remaining: a new date field ends a template's copy. | `rebuild_date_field_loses_template_copy`; fixed part: `rebuild_unconfirmed_field_changes` |
-| [17](017-saved-document-unindexed.md) | open | wrong | After the upgrade, a saved document is unindexed on one replica only. Hits differ at one watermark, while health is green and `verify` clean. Remaining: a document above the ceiling of replicas, or one that 0.2.0 stored unindexed. | `upgrade_saved_document_above_ceiling`; fixed part: `recheck_known_s9_document_unindexed` |
+| [16](016-unconfirmed-field-changes.md) | fixed | wrong | Four mapping changes, and a new date field under a template, empty a field unconfirmed, so `must_not` returns banned listings. | `rebuild_unconfirmed_field_changes` `rebuild_date_field_loses_template_copy` |
+| [17](017-saved-document-unindexed.md) | fixed | wrong | After the upgrade, a saved document is unindexed on one replica only. Hits differ at one watermark, while health is green and `verify` clean. | `recheck_known_s9_document_unindexed` `upgrade_earlier_commit_differs` `upgrade_earlier_commit_differs --oversized` |
 | [18](018-put-mapping-deletes-excludes.md) | fixed | leak | `PUT _mapping` deletes `_source.excludes`. The script's second line is bug 103. | `rebuild_put_mapping` |
 | [19](019-read-key-sees-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `ignore_mapping`. | `security_read_key_sees_excluded_fields` |
 | [20](020-revoked-key-open-request.md) | fixed | leak | A key deletes a document 45 s after its revocation. | `upgrade_revoked_key_open_request` |
@@ -40,8 +40,8 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [23](023-export-from-restored-region.md) | fixed | loss | `export` succeeds with 0 of 100 rows from a region that follows the restored home. | `operator_export_from_restored_region` |
 | [24](024-export-fails-on-saved-documents.md) | fixed | loss | One truncated emoji, or 100 large documents, fail the whole export. Number literals change. | `operator_export_fails_on_saved_documents` |
 | [25](025-reseed-promotes-canary.md) | fixed | wrong | A re-seed gives a canary's layout to every region, with no rollback. | `operator_reseed_promotes_canary` |
-| [26](026-export-tombstones-and-late-load.md) | open | wrong | By reading: `export` omits the tombstone of an id created after the backup; a late load outranks newer writes; a region can follow a restored history, or meet `min_watermark` with the old one. Remaining: tombstones from before the relays' logs, and the last two cases. | `operator_export_lacks_expired_tombstone` `operator_min_watermark_met_by_lost_history`; fixed part: `operator_export_tombstones_and_late_load` |
-| [27](027-load-wrong-delimiter.md) | open | wrong | A valid CSV is split at the wrong character, and every row is saved garbled. Remaining: two stray quotes in one column join the rows between them. | `clients_load_guesses_ambiguous_table`; fixed part: `clients_load_wrong_delimiter` |
+| [26](026-export-tombstones-and-late-load.md) | open | wrong | `export` omitted tombstones, a late load outranked newer writes, and a region followed a restored history, or met `min_watermark` with a lost one. Remaining: the last, if the lost history is ahead of the wall clock. | `operator_min_watermark_met_by_lost_history --ahead-of-clock`; fixed part: `operator_min_watermark_met_by_lost_history` `operator_min_watermark_after_rollback` `readpoint_region_follows_restored_history` `operator_export_lacks_expired_tombstone` `operator_export_tombstones_and_late_load` |
+| [27](027-load-wrong-delimiter.md) | fixed | wrong | A valid CSV is split at the wrong character, and two stray quotes join the rows between them. | `clients_load_wrong_delimiter` `clients_load_guesses_ambiguous_table` |
 | [28](028-load-late-bulk.md) | fixed | loss | A bulk that `load` has repeated arrives late, and turns `sold` back to `available`. | `clients_load_late_bulk_overwrites` |
 | [29](029-elasticdump-drops-batches.md) | fixed | loss | The documented elasticdump copy drops thousands of documents after a link cut. | `clients_elasticdump_outage_drops_documents` † |
 | [30](030-migration-steps.md) | fixed | loss | The guide's steps lose a listing, revive one and round longs. Copies in both directions drop excluded fields. | `clients_migration_steps` |
@@ -75,7 +75,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [53](053-permit-wait.md) | fixed | stall | The wait for a fetch permit ignores the timeout. | `stress_known_s6_permit_wait` |
 | [54](054-slow-top-hits-fails-under-writes.md) | fixed | promise | A slow `top_hits` or `inner_hits` search gets 503 under any writes. | `search_slow_top_hits_fails_under_writes` |
 | [55](055-collapse-exceeds-limits.md) | fixed | promise | `collapse` refuses a page of 24 small hits with 413. | `search_collapse_exceeds_limits` |
-| [56](056-scroll-closed-by-writes.md) | open | promise | The only scroll of a cluster is closed under 2,000 writes/s. Remaining: many scrolls or points that are opened at once on a small heap. | none; fixed part: `clients_scroll_closed_by_writes` `search_concurrent_scrolls_under_writes` |
+| [56](056-scroll-closed-by-writes.md) | fixed | promise | The only scroll of a cluster is closed under 2,000 writes/s, and so are many points that open in a row. | `clients_scroll_closed_by_writes` `search_concurrent_scrolls_under_writes` `search_many_points_closed_under_writes` † |
 
 ## Home stops or fails writes after an ordinary fault
 
@@ -93,7 +93,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [64](064-hung-leader-keeps-leading.md) | fixed | stall | A leader whose disk hangs stops all writes. | `history_leader_disk_hang_stops_writes` |
 | [65](065-unreachable-leader-keeps-leading.md) | fixed | stall | So does one that only its followers reach. | `partition_unreachable_leader_keeps_leading` |
 | [66](066-raft-port-outage-outlasts-cut.md) | fixed | stall | Writes stay stopped for 50 s after a cut of the Raft port has ended. | `partition_raft_port_outage_outlasts_cut` |
-| [67](067-leader-fails-during-catch-up.md) | open | promise | The leader fails while a follower catches up: a saved write stays invisible for 6 to 12 s. | `history_known04_leader_fails_during_catch_up` |
+| [67](067-leader-fails-during-catch-up.md) | open | stall | The leader fails while a follower catches up; saved writes now stay visible. Remaining: new writes wait until that follower has the log, which three Raft nodes cannot avoid. | `history_known04_leader_fails_during_catch_up`; fixed part: `history_known04_leader_fails_during_catch_up --lag-only` |
 | [68](068-routed-writes-hang.md) | fixed | stall | Writes routed through another region hang for 30 s at a change of leader, and fail. | `history_routed_writes_fail_at_leader_change` |
 | [69](069-gateway-view.md) | fixed | stall | A gateway that is cut only from the leader cannot write, and is green. Health shows one relay's view. | `partition_gateway_view` |
 | [70](070-store-failure-fails-writes.md) | fixed | promise | When the leader's store fails, writes get 503 and are not resent. | `logfaults_store_failure_fails_writes` † |
@@ -106,20 +106,20 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | --- | --- | --- | --- | --- |
 | [73](073-read-point-passes-a-restarting-shard.md) | fixed | stall | A restart or a 2 s pause during a catch-up, or one relay's partial view, leaves an index at 503 with every node up. | `history_read_point_skips_backfilling_index` `region_restart_abandons_old_point` `partition_one_relay_advances_past_replicas` |
 | [74](074-one-current-relay.md) | fixed | stall | With only one current relay, every read gets 503. This failed fault runs 11 and 12. | `history_known01_one_current_relay` |
-| [75](075-slow-second-copy.md) | open | stall | After the loss of the current copy, a slow one answers nothing. Its backlog has no bound. Remaining: a copy that is slower than `write.min_rate`. | `history_known15_slow_second_copy` |
+| [75](075-slow-second-copy.md) | open | stall | After the loss of the current copy, a slow one answers nothing. Remaining: a copy slower than `write.min_rate`, or under half of the write rate and over a minute behind. | `history_known15_slow_second_copy`; fixed part: `history_known15_slow_second_copy --low-min-rate` |
 | [76](076-relay-restart-during-catch-up.md) | fixed | stall | Two of three nodes restart during a catch-up, and the region answers nothing. | `history_relay_restart_during_catch_up_stops_reads` |
-| [77](077-full-disks-stop-reads.md) | open | stall | Copies on full disks answer 503, although their last state is intact. Remaining: while another index advances. | `history_known11_full_disks_stop_reads --other-index`; fixed part: `history_known11_full_disks_stop_reads` |
-| 78 | open | promise | Creating an index, or a change of leader, turns flow control off: 20 s of lag. | `history_new_index_disables_flow_control` `history_leader_change_disables_flow_control` |
-| 79 | open | stall | Shards move to the only current relay and starve its peers. This failed fault runs 1, 11 and 12. | `history_known02_shards_starve_relay_peers` † |
-| 80 | open | stall | A region stands while its source relay reaches only a minority log node. | `partition_region_follows_minority_log_node` |
-| 81 | open | stall | A bulk of 3 MB stops replication over a slow link. A dip below the write rate costs far more lag than it should. | `region_large_frame_stalls_slow_link` |
-| 82 | open | promise | The burst after a gateway's pause takes 3.4 to 3.9 s. | `history_known08_burst_after_gateway_pause` † |
-| 83 | open | promise | Two relays pull the WAN copy after a leader's death; run 12's 3.7 to 4.0 s are not diagnosed. | none |
-| 84 | open | promise | A leader that lacks CPU, an impaired region or cold nodes exceed 3 s, and writers are not held back. | `region_impaired_link_exceeds_lag` |
+| [77](077-full-disks-stop-reads.md) | open | stall | Copies on full disks answer 503, although their last state is intact. Remaining, and shown impossible (move to the limits): while another index advances. | `history_known11_full_disks_stop_reads --other-index`; fixed part: `history_known11_full_disks_stop_reads` |
+| [78](078-flow-control-turned-off.md) | fixed | promise | Creating an index, or a change of leader, turns flow control off: 20 s of lag. | `history_new_index_disables_flow_control` `history_leader_change_disables_flow_control` |
+| [79](079-shards-starve-relay-peers.md) | fixed | stall | Shards move to the only current relay and starve its peers. This failed fault runs 1, 11 and 12. | `history_known02_shards_starve_relay_peers` † |
+| [80](080-region-follows-minority-log-node.md) | fixed | stall | A region stands while its source relay reaches only a minority log node. | `partition_region_follows_minority_log_node` |
+| [81](081-large-frame-stalls-slow-link.md) | open | stall | A bulk of 3 MB stops replication over a slow link. Remaining: a dip below the write rate on a link with a short queue costs up to 4.8 s of lag where 2 s is explained (`SlowLinkTest`). | none; fixed part: `region_large_frame_stalls_slow_link` |
+| [82](082-burst-after-gateway-pause.md) | open | promise | The burst after a gateway's pause takes 3.4 to 3.9 s. Remaining: with a smaller first window the script gave 1.9 s, but 3.6 s on later code; not diagnosed. | `history_known08_burst_after_gateway_pause` † |
+| [83](083-two-wan-copies.md) | open | promise | Two relays pull the WAN copy after a leader's death. Remaining: run 12's 3.7 to 4.0 s are not diagnosed, and no test shows them. | none; fixed part: `region_two_wan_copies_after_leader_death` † |
+| [84](084-slow-region-holds-nobody-back.md) | open | promise | A slow region exceeds 3 s; writers are now held back. Remaining: a sudden large loss of CPU time or bandwidth, a replica's first long step, and a region near or below `write.min_rate`. | `region_impaired_link_exceeds_lag` `region_slow_nodes_exceed_lag` † |
 | [85](085-hung-disk-stalls-catch-up.md) | fixed | stall | One hung disk stops the whole region's catch-up. | `region_hung_disk_stalls_catch_up` |
 | [86](086-index-node-without-inbound-connections.md) | fixed | stall | An index node that accepts no connections stalls rebuilds and other indexes. | `partition_index_node_without_inbound_connections` |
-| 87 | open | stall | A rebuild does not end under a lasting search load, and searches fail meanwhile. | none |
-| 88 | open | stall | Prefetched commits fill the disk, and the copy is deleted and repeated. A merge that never fits waits for ever. | none |
+| [87](087-rebuild-starves-under-searches.md) | fixed | stall | A rebuild does not end under a lasting search load. | `rebuild_starves_under_searches` |
+| [88](088-rebuild-loops-on-small-disk.md) | fixed | stall | A rebuild that does not fit the disk is deleted and repeated for ever. A merge that never fits waits for ever. | `rebuild_loops_on_small_disk` `rebuild_loops_on_small_disk --copy` `rebuild_loops_on_small_disk --switched` |
 | [89](089-green-with-a-full-relay-disk.md) | fixed | promise | Health is green with a relay's disk full, so a rolling restart stops all reads. | `region_green_with_full_relay_disk` |
 | [90](090-corrupt-segments-file-ends-the-node.md) | fixed | crash | A corrupt `segments_N` ends the node at every start. | `region_corrupt_segment_info_crash_loop` |
 | [91](091-corrupt-owner-file.md) | fixed | crash | So does one flipped bit in `node.owner`. | `region_corrupt_owner_file_blocks_start` |
@@ -139,7 +139,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [100](100-removed-region-unavailable.md) | fixed | promise | A removed region deletes its replicas and answers 503. | `operator_removed_region_unavailable` |
 | [101](101-canary-of-0-1-0.md) | fixed | promise | A canary that began under 0.1.0 has no way back after the upgrade. | `upgrade_canary_cannot_roll_back` |
 | [102](102-underscore-host.md) | fixed | stall | `init` accepts host names with an underscore, which Raft cannot dial. | `upgrade_underscore_host_no_leader` |
-| [103](103-new-field-unwritable.md) | open | promise | One cut-off region makes an acknowledged new field unwritable everywhere. Remaining: after a restart of home during the cut. | `rebuild_new_field_after_home_restart`; fixed part: `rebuild_put_mapping` |
+| [103](103-new-field-unwritable.md) | fixed | promise | One cut-off region makes an acknowledged new field unwritable everywhere. | `rebuild_put_mapping` `rebuild_new_field_after_home_restart` |
 | [104](104-high-level-client-refused.md) | fixed | promise | The high-level client's upsert, `deleteByQuery`, `putMapping` and `createPit` get 400. | `clients_high_level_client_refused` |
 | [105](105-load-stops-early.md) | fixed | promise | `load` ends at one skipped id, and at once if its gateway is restarting. | `clients_load_stops_early` |
 | [106](106-small-api-differences.md) | fixed | promise | Eight small ones; in one, a pipelined get overtakes its `_refresh` †. | `clients_small_api_differences` |
@@ -154,43 +154,89 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [114](114-highlight-returns-excluded-fields.md) | fixed | leak | `highlight` returns the text of excluded fields. | `security_highlight_returns_excluded_fields` |
 | [115](115-geohash-box-omits-matches.md) | fixed | loss | A `geo_bounding_box` with geohash corners omits matches, so `_delete_by_query` under `must_not` deletes them. | `search_geohash_box_omits_matches` |
 | [116](116-range-bucket-rounds-long-bounds.md) | fixed | wrong | `range` buckets round long bounds above 2^53. | `search_range_bucket_rounds_long_bounds` |
-| [117](117-parameter-differences.md) | open | wrong | Seven unlisted differences from OpenSearch. Remaining: a mapping takes the `8` of the date format `8yyyy` literally, so values get 400. | `search_mapping_format_prefix`; fixed part: `search_parameter_differences` |
+| [117](117-parameter-differences.md) | fixed | wrong | Seven unlisted differences from OpenSearch. | `search_mapping_format_prefix` `search_parameter_differences` |
 | [118](118-preview-with-unindexed-document.md) | fixed | wrong | A preview answers from a generation that stored a document unindexed. | `core_preview_answers_with_unindexed_document` |
 | [119](119-delete-by-query-hides-conflicts.md) | fixed | wrong | `_delete_by_query` skips a changed match, and reports no conflict. | `core_delete_by_query_hides_conflicts` |
 | [120](120-dead-joining-node-blocks-membership.md) | fixed | stall | A log node that dies while it joins blocks every later membership change. | `operator_dead_joining_log_node_blocks_membership` |
 | [121](121-certificates-lose-http-name.md) | fixed | promise | `init` for a replacement or a new CA drops `--http-name`. | `operator_certificates_lose_http_name` |
 | [122](122-put-mapping-releases-region.md) | fixed | promise | `PUT _mapping` during an outage switches a region that was never released. | `core_put_mapping_releases_manual_cutover` |
 | [123](123-lost-shard-affects-other-indexes.md) | fixed | promise | A lost shard fails other indexes' `_msearch` items, and keeps a deleted index searchable. | `core_lost_shard_affects_other_indexes` |
-| [124](124-local-rebuild-uses-the-wan-after-a-pause.md) | open | promise | A paused local rebuild fetches the rest over the WAN. Remaining: so does a replica that missed part of the stream, or takes a backfill back from a peer. | `core_local_rebuild_uses_wan_after_pause --past-retention`; fixed part: `core_local_rebuild_uses_wan_after_pause` |
+| [124](124-local-rebuild-uses-the-wan-after-a-pause.md) | fixed | promise | A paused local rebuild fetches the rest over the WAN. | `core_local_rebuild_uses_wan_after_pause` `core_local_rebuild_uses_wan_after_pause --past-retention` |
 | [125](125-gateway-keeps-old-catalog.md) | fixed | wrong | A gateway that outlives its region's disks answers from the wrong index. | `operator_surviving_gateway_keeps_old_catalog` |
 | [126](126-java-and-node-calls-refused.md) | fixed | promise | Three calls of the Java and Node clients fail. | `clients_java_and_node_calls_refused` |
 | [127](127-valid-searches-refused.md) | fixed | promise | Valid scrolls, `top_hits` and `collapse` get 400, and deeply nested patterns get 500. | `search_valid_requests_refused` |
 | [128](128-new-nodes-found-second-history.md) | fixed | loss | Three replacement log nodes found a second history, and old gateways save writes in it. | `operator_new_log_nodes_found_second_history` |
-| [129](129-abandoned-disk-rejoins.md) | open | loss | After a restore or an override, one log node on an earlier disk makes home lose saved writes. Remaining: every disk is rolled back, every machine reboots, and a newer disk then returns and is elected at once. | `homelog_newer_disk_after_rollback_loses_writes`; fixed part: `operator_old_disk_after_recovery_loses_writes` |
+| [129](129-abandoned-disk-rejoins.md) | fixed | loss | After a restore, an override or a rollback of all disks, one log node on an abandoned disk makes home lose saved writes. | `operator_old_disk_after_recovery_loses_writes` `homelog_newer_disk_after_rollback_loses_writes` |
 | [130](130-documented-restore-directory.md) | fixed | promise | The documented `restore` writes to a directory that the systemd unit does not read. | `operator_documented_restore_directory` |
 | [131](131-backfill-livelock-under-writes.md) | fixed | stall | A paced backfill makes no progress under many writes to its shard. | `core_backfill_livelock_under_writes` |
 | [132](132-new-region-serves-canary.md) | fixed | promise | A region that is added while home is the canary serves the unreleased layout. | `operator_new_region_serves_canary` |
 | [133](133-strict-field-on-old-replicas.md) | fixed | wrong | Caused by the fix of 103: in a rolling upgrade, 0.2.0 replicas store whole documents unindexed. | `upgrade_strict_field_unindexes_document` |
 | [134](134-hung-leader-blocks-in-logging.md) | fixed | stall | A leader whose disk hangs keeps leading if its standard error is on that disk. | `logdelay_hung_leader_blocks_in_logging` `logdelay_leader_hangs_in_store_read` |
-| [135](135-step-limit-splits-replicas.md) | open | wrong | Caused by the fixes of 17 and 36: a write saved in a rolling upgrade stays unindexed on some replicas. | `upgrade_saved_document_above_ceiling`; fixed part: `upgrade_step_limit_splits_replicas` |
+| [135](135-step-limit-splits-replicas.md) | fixed | wrong | Caused by the fixes of 17 and 36: a write saved in a rolling upgrade stays unindexed on some replicas. | `upgrade_step_limit_splits_replicas` `upgrade_saved_document_above_ceiling` |
 | [136](136-slow-disks-elect-nobody.md) | fixed | stall | Caused by the fix of 64: on slow disks, one stall of the leader leaves no leader. | `logdelay_handover_on_slow_disks` |
 | [137](137-unreadable-obsolete-segment.md) | fixed | stall | Caused by the fixes of 108 and 110: a bad sector in an obsolete Raft segment leaves no leader. | `raftsync_obsolete_bad_sector_blocks_election` |
 | [138](138-hung-leader-with-lagging-follower.md) | fixed | stall | A leader whose disk hangs keeps leading while a follower catches up. | `logdelay_hung_leader_with_lagging_follower` |
 | [139](139-unreadable-state-file-blocks-start.md) | fixed | crash | A bad sector in a small, rebuildable file ends the node at every start. | `raftsync_unreadable_state_file_blocks_start` |
 | [140](140-snapshot-before-reboot-defeats-witness.md) | fixed | loss | Disk snapshots from before the last reboot defeat valid witnesses. | `homelog_snapshot_before_reboot_defeats_witness` |
-| [141](141-bounded-analysis-still-stalls.md) | open | stall | Analysis within the step limit stalls a region, dry runs and searches. Remaining: one such document occupies replicas for seconds, and normalizers and suggesters have a budget for each value. | `stress_normalizer_ignores_timeout`; fixed part: `stress_analysis_within_step_limit` |
+| [141](141-bounded-analysis-still-stalls.md) | open | stall | Analysis within the step limit stalls a region, dry runs and searches. Remaining: such documents occupy replicas for seconds. | `stress_accepted_documents_delay_replicas`; fixed part: `stress_analysis_within_step_limit` `stress_normalizer_ignores_timeout` |
 | [142](142-excluded-point-drops-highlights.md) | fixed | wrong | Caused by the fix of 114: excluding a `geo_point`'s coordinates drops every highlight. | `search_excluded_point_drops_highlights` |
-| [143](143-load-discards-recovered-writes.md) | open | loss | Caused by the fix of 22: loading an export undoes writes that the restored home confirmed. Remaining: the check and the replacement of a recreated index are not atomic. | none; fixed part: `operator_load_discards_recovered_writes` |
+| [143](143-load-discards-recovered-writes.md) | fixed | loss | Caused by the fix of 22: loading an export undoes writes that the restored home confirmed. | `operator_load_discards_recovered_writes` `operator_load_races_with_writer` |
 | [144](144-load-misses-lost-cutover.md) | fixed | wrong | A cutover or rollback after the backup is lost, and `load` exits with 0. | `operator_load_misses_lost_cutover` |
-| [145](145-load-in-mixed-cluster.md) | open | promise | Caused by the fixes of 26 and 28: a 0.2.0 leader ignores `if_max_seq_no`. Remaining: the new `load` refuses a mixed cluster. | none; fixed part: `upgrade_load_in_mixed_cluster` |
+| [145](145-load-in-mixed-cluster.md) | fixed | promise | Caused by the fixes of 26 and 28: a 0.2.0 leader ignores `if_max_seq_no`, and `load` refuses a mixed cluster. | `upgrade_load_in_mixed_cluster` |
 | [146](146-revoked-key-waiting-read.md) | fixed | leak | A revoked key reads later writes through a read that waits for `min_watermark`. | `security_revoked_key_waiting_read` |
 | [147](147-migration-drops-versions.md) | fixed | loss | The migration guide's copy drops external versions. | `clients_migration_drops_versions` |
 | [148](148-preview-returns-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `?generation=`. | `security_preview_returns_excluded_fields` |
-| [149](149-load-merges-ids.md) | open | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and misreads delimiters. Remaining: a one-column file of equally long lists with numbers reads as a table below a title. | `clients_load_guesses_ambiguous_table`; fixed part: `clients_load_merges_ids_and_misreads_delimiter` |
+| [149](149-load-merges-ids.md) | fixed | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and reads one column of lists as a table. | `clients_load_merges_ids_and_misreads_delimiter` `clients_load_guesses_ambiguous_table` |
 | [150](150-delete-by-query-loses-snapshot.md) | fixed | promise | Caused by the fix of 8: under bulk writes, overlapping `_delete_by_query` requests stop halfway. | `search_delete_by_query_loses_snapshot` |
-| [151](151-expired-witness-stops-reads.md) | open | stall | The cost of the fix of 6: two of three relays that return after 30 s answer nothing while their region is cut off. | `readpoint_expired_witness_stops_reads` |
+| [151](151-expired-witness-stops-reads.md) | open | stall | The cost of the fix of 6: two of three relays that return after 30 s answer nothing. Remaining, and shown impossible (move to the limits): while their region is cut off. | `readpoint_expired_witness_stops_reads`; fixed part: `readpoint_expired_witness_stops_reads --connected` |
 | [152](152-passed-shard-stalls-other-indexes.md) | fixed | stall | Caused by the fix of 73: after a short cut, a shard that backfills stops every other index. | `readpoint_passed_shard_stalls_other_indexes` |
 | [153](153-permit-wait-scrubs-replicas.md) | fixed | promise | Caused by the fix of 53: each wait for a permit checksums whole replicas, unpaced. | `limits_permit_wait_scrubs_replicas` |
+| [154](154-errors-quote-excluded-fields.md) | fixed | leak | The errors of a rebuild and of an update quote the value of an excluded field. | `security_rebuild_error_quotes_excluded_field` |
+| [155](155-preview-indexes-hidden-field.md) | fixed | leak | A preview returns the values of a hidden field that only its generation indexes. | `security_preview_returns_unindexed_values` |
+| [156](156-abandoned-delete-at-paused-gateway.md) | fixed | loss | A `DELETE /index` that its client abandoned at a paused, busy gateway deletes the recreated index. | `rebuild_abandoned_delete_at_paused_gateway` † |
+| [157](157-directory-sync-ignored.md) | fixed | promise | A replica takes its commits for durable although the sync of their directory failed. | `region_failed_directory_sync_ignored` |
+| [158](158-large-definition-not-rebuilt.md) | fixed | promise | A definition over 2 MB can be created, but not rebuilt. | `rebuild_large_definition_refused` |
+| [159](159-preview-refused-after-correction.md) | fixed | promise | Caused by the fix of 118: a ready region refuses previews for a document that has been corrected. | `rebuild_preview_refused_after_correction` |
+| [161](161-exists-ignores-unmapped-fields.md) | fixed | loss | With `dynamic` omitted, `exists` and field patterns skip unmapped fields, so `_delete_by_query` deletes documents that do not match. | `search_exists_ignores_unmapped_fields` |
+| [162](162-synonym-rules-differ.md) | fixed | wrong | Synonym rules pass through earlier synonym filters and `preserve_original`. | `search_synonym_rules_differ` `upgrade_indexing_version_splits_replicas` |
+| [163](163-busy-workers-delay-revocation.md) | fixed | leak | Heavy reads delay the revocation of a key by over 20 s. | `security_busy_workers_delay_revocation` |
+| [164](164-load-alters-codes-and-ids.md) | fixed | wrong | `load` changes codes and time slots, and takes wrong ids. | `clients_load_alters_codes_and_ids` |
+| [165](165-missing-and-max-docs.md) | fixed | wrong | A URL's `max_docs` replaces a lower one in the body. A date sort misreads a quoted `missing`. | `search_missing_and_max_docs_differ` |
+| [166](166-load-refuses-moved-alias.md) | open | wrong | Caused by the fix of 143: `load` leaves an alias behind if its old index was loaded first. Remaining: after a change of leader between the loads; it exits with 1 and says so. | `operator_load_refuses_moved_alias --leader-change`; fixed part: `operator_load_refuses_moved_alias` |
+| [167](167-load-rejects-relisted-id.md) | fixed | loss | `load` rejects a document that was relisted while `allow_recreate` was briefly on. | `operator_load_rejects_relisted_id` |
+| [168](168-relay-index-node-without-inbound-connections.md) | fixed | stall | An index node that is also a relay, and accepts no connections, stalls rebuilds and other indexes. | `partition_relay_index_node_without_inbound_connections` |
+| [169](169-rollback-misses-cut-off-canary.md) | fixed | promise | A cut-off canary keeps a rolled-back layout while a later manual rebuild waits. | `rebuild_rollback_misses_cut_off_canary` `rebuild_canary_keeps_rolled_back_layout` |
+| [170](170-repeated-load-undoes-changes.md) | open | wrong | Repeating an export's load undoes later changes of aliases and settings. Remaining: with an export that has no rows, a change back to the earlier value. | `operator_load_after_later_changes --no-rows`; fixed part: `operator_load_after_later_changes` |
+| [171](171-node-starts-with-other-roles.md) | fixed | promise | A node starts with other roles than the cluster knows. | `operator_changed_node_entry` |
+| [172](172-load-keeps-reverted-definition.md) | fixed | wrong | With an older backup, `load` omits lost changes of aliases and settings. | `operator_load_keeps_reverted_definition` |
+| [173](173-restore-refuses-changed-weight.md) | fixed | promise | `restore` refuses a node whose weight has changed. | `operator_changed_node_entry` |
+| [174](174-init-ignores-http-name.md) | fixed | promise | `init` ignores `--http-name` unless it issues a certificate. | `operator_init_ignores_http_name` |
+| [175](175-replaying-shard-stalls-other-indexes.md) | fixed | stall | Caused by the fix of 73: after a short cut, a shard that replays far behind stops every other index. | `readpoint_replaying_shard_stalls_other_indexes` |
+| [176](176-removed-node-keeps-health-yellow.md) | fixed | promise | A removed node that still runs keeps a restarted gateway yellow. | `operator_removed_node_keeps_health_yellow` |
+| [177](177-blocked-transport-thread.md) | fixed | stall | A leader whose transport thread is blocked keeps leading, and all writes stop. | `partition_blocked_transport_thread` |
+| [178](178-unbounded-read-ahead.md) | fixed | crash | A relay keeps 4 MB for each shard that is behind, without a bound. Shown only in the simulation. | none |
+| [179](179-backfill-from-stale-follower.md) | fixed | stall | A backfill never ends if its only reachable follower has a stale store. | `readpoint_backfill_from_stale_follower` |
+| [180](180-stuck-leaf-is-promoted.md) | fixed | promise | A leaf relay that receives nothing counts as available, and becomes a voter. | `readpoint_stuck_leaf_is_promoted` |
+| [181](181-drained-node-keeps-conflict.md) | fixed | stall | A stopped and drained index node with a lost history keeps its region at 503. | `readpoint_drained_node_keeps_conflict` |
+| [182](182-hung-disk-pins-relay-logs.md) | fixed | promise | A hung index disk makes the relays' logs grow without a bound. | `readpoint_hung_disk_pins_relay_logs` |
+| [183](183-dead-copy-stalls-other-indexes.md) | fixed | stall | Caused by the fix of 73: after 5 s of lag, a dead only copy stops other indexes for 45 s. | `readpoint_dead_copy_stalls_other_indexes` |
+| [184](184-delete-frees-no-space.md) | fixed | stall | Caused by the fix of 77: on disks without inodes, deleting an index frees no space. | `readpoint_delete_frees_no_space` |
+| [185](185-rebuild-exposes-hidden-fields.md) | fixed | leak | A rebuild whose mappings omit `_source` exposes hidden fields unconfirmed. | `security_rebuild_exposes_hidden_fields` |
+| [186](186-export-omits-writes-after-last-tick.md) | fixed | loss | `export` omits the writes that relays hold after the last tick. | `operator_export_omits_writes_after_last_tick` |
+| [187](187-routed-writes-on-slow-link.md) | fixed | stall | Writes that pass through another region are resent until they fail, if the route is slow. | `history_routed_writes_on_slow_link` |
+| [188](188-reads-outlast-timeout.md) | fixed | promise | A read's timeout omits its wait for a gateway worker, and slow lookups delay bulks. | `stress_lookups_outlast_timeout` |
+| [189](189-hung-store-read-keeps-leader.md) | fixed | stall | A leader whose store reads hang keeps leading. | `logdelay_leader_hangs_in_store_read --store-only` |
+| [190](190-slow-admission-blocks-membership.md) | fixed | stall | A slow joining log node is admitted too early, and blocks other membership changes. | `partition_slow_raft_link --joining` |
+| [191](191-slow-link-resets-catch-up.md) | open | stall | A follower behind a Raft link of 40 kB/s never catches up. | `partition_slow_raft_link` |
+| [192](192-unreadable-headers-delay-start.md) | fixed | stall | Each unreadable segment header delays a start by another 30 s. | `raftsync_unreadable_headers_delay_start` |
+| [193](193-failed-unlink-leaks-raft-server.md) | fixed | stall | Caused by the fix of 108: after one failed deletion, a log node never rejoins. | `logfaults_failed_unlink_leaks_server` |
+| [194](194-dead-relays-after-survivor-restart.md) | fixed | stall | Caused by the fix of 6: two dead relays cannot be replaced once the third has restarted. | `readpoint_dead_relays_after_survivor_restart` |
+| [195](195-small-requests-block-nodes.md) | fixed | crash | Alias actions of 300 kB end a node. Long wildcard patterns block its workers. | `stress_small_request_blocks_node` |
+| [196](196-dead-relay-blocks-restored-region.md) | fixed | stall | Caused by the fix of 26: one dead relay keeps a region from following a restore that lost nothing. | `readpoint_dead_relay_blocks_restored_region` |
+| [197](197-recovering-region-limits-writers.md) | fixed | promise | A region that returns during a pause of the writers makes them get 429. | `flow_recovering_region_limits_writers` |
+| [198](198-pattern-error-quotes-hidden-keys.md) | fixed | leak | Caused by the fix of 161: the 400 for a field pattern reveals the keys of a hidden object. | `security_pattern_error_quotes_hidden_keys` |
+| [199](199-half-hour-bucket.md) | fixed | wrong | `calendar_interval: hour` has an extra bucket in `Australia/Lord_Howe`. | none |
+| [200](200-delete-by-query-reserves-no-memory.md) | fixed | promise | The pages of `_delete_by_query` reserve no gateway memory. | none |
 
 ## Limits for which no fix is known
 
@@ -198,7 +244,11 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | --- | --- | --- |
 | One node of three is dead and another reboots: service stops. | That node cannot tell its disk from an old one, so an answer could be wrong. | `history_known16_dead_node_and_reboot` |
 | Half or more of a group have old, empty or corrupt disks at once. | No copy may remain. | |
-| A restore lacks writes that neither the backup nor a region holds. | The same | |
+| A restore lacks writes that neither the backup nor a region holds, such as tombstones from before the relays' logs. | The same | |
+| Two of three relays return after 30 s while their region is cut off: no reads (151). | They cannot tell that from a run in which one of them confirmed a later point on another machine. | |
+| Every copy of a shard has a full disk while another index advances: 503 (77). | A region has one watermark, its answers are exact, and the other index must stay within 3 s. | |
+| The leader of three log nodes fails while a follower catches up: writes wait (67). | A majority must have the log before it saves more. | |
+| In a document of 0.1.0 with over 16,000,000 tokens, the oversized fields are unsearchable on every replica (17). | Indexing them could exhaust the heap. | |
 | Memory changes after its checksum was verified. | A check cannot follow every read. | |
 | A removed node's certificate works until the CA is replaced. | A choice: a drained gateway must answer until it is stopped. | `security_removed_node_keeps_access` |
 
@@ -206,34 +256,32 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 [test-changes](../test-changes.md) has the history of each.
 
-- `CatchUpLimitTest` was eased and then deleted (bug 75).
-- The fault campaign writes through a gateway that gets no fault, and skips log faults during a recovery. Its driver can take two log nodes down.
-- `CutoverChecker` has two exemptions that are wider than their causes. `AuditIT` has lower limits on small machines. Three regression seeds of the simulation no longer replay their case. `SharedLinkTest`, `CpuSchedulerTest` and two cases of `RecoveryTest` were eased.
+- `five_region_campaign.py` waits for green between a region's faults, so none hits a log node's recovery; the script of 67 does. Only its audit judges lag.
+- `CutoverChecker` also excuses a late shard; a fixed scenario covers that. `AuditIT` has lower limits on four cores or fewer. `SharedLinkTest` has a ramp of 16 s, and `CpuSchedulerTest` no useful lower bound on a rebuild's share.
+- Three cases of `FlowControlTest` allow writers to wait longer since the fix of 84. The largest searches of `read_point` with moves no longer finish since the fix of 6.
 - `LogFaultSequenceTest`, `AuditIT` and `DelayedDeliveryIT` have failed on overloaded machines, with no proven cause.
-- The simulation has none of the home log's disk errors. `logfaults_file_error_campaign.py` injects them on real processes.
+- The simulation has none of the home log's disk errors, which `logfaults_file_error_campaign.py` injects on real processes, and no jump of positions (26).
+- Only scripts outside CI test the fixes of 159, 186, 192 and 193.
 
 ## Leads that nobody has settled
 
-Suspected losses and wrong answers come first.
+Suspected losses and wrong answers come first. Most are from reading.
 
-- An abandoned `DELETE /index` at a paused gateway may outrun the detection of the disconnect; ten rounds showed no loss. A catalog change is bound to its index only within 0.5 s of its arrival.
-- If no region reports for 3 s, a second rebuild may be accepted, whose rollback serves an unvalidated generation. A cut-off canary may keep a rolled-back layout while a later manual rebuild is pending.
-- A backfill whose only reachable follower is stale (`RelayFeed`). `verify --repair` while a peer that also differs is down.
-- Emptied log nodes with an outdated `cluster.yaml` may found a new history. Until `cluster add`, the gateways of such nodes serve it (128).
-- A leaf relay that is stuck, or holds another history, may count as ready and be promoted. `ServedHistoryGuard` keeps the conflict of a removed index node.
-- Repeating an export's load takes back an alias that has moved since. An id that was relisted while `allow_recreate` was briefly on gets 410 from that load (seen once).
-- A new date field under a `string` template stops being copied, unconfirmed (16).
-- A bulk may continue its sub-batches after its key's revocation. Keys are reloaded on the gateway's worker pool, so overload may delay a revocation.
-- A changed `region` or `roles` in a node's own file seems to be accepted. An empty `api-keys.txt` locks out the admin. `restore` refuses a node whose `weight` changed after the backup.
-- Nothing detects a blocked transport thread (42), or a document store that hangs while the Raft log works. A joining log node that answers but never catches up delays other membership changes.
-- `index/lucene` may still sync directories with `IOUtils.fsync`, which ignores errors. With full disks, deleting an index may free no space, because the read point cannot advance.
-- A slow second copy now slows writers, against WR-17. A dead only copy and 5 s of lag stall other indexes for up to 45 s. The 1.5 s probe of routed writes may cause resend loops on slow links. Partitions among relays of both releases are untested.
-- Concurrent `_mget` requests with a `_source` filter on a 1 MB document occupy the gateway's workers for over 12 s, and may delay bulks. One `_msearch` of 150 heavy items gets 429 for most of them. Single library calls can exceed SE-07's 100 ms.
-- `ConnectionResetter` may livelock a catch-up over a very slow Raft link. An unreadable segment header delays a node's start by 30 s, perhaps for each segment. An 8 s stall of all disks caused one needless handover.
-- `LogCursor` keeps 4 MB for each lagging subscription. A hung index disk may pin the relays' logs. File mappings still rose with 900 replicas. The pages of `_delete_by_query` reserve no gateway memory. A paused node may exhaust its 64 `verify` leases.
-- A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. A local rebuild may wait 30 s for a paused source. A definition over 2 MB can be created, but not rebuilt.
-- 17 of 30 points in time got 404 under bulk writes on 512 MB heaps, once, before the fix of 150. Updates of one expensive document got 429 for 281 of 300 bulk items.
-- Differences from OpenSearch: seed 7000 of the differential test has a `phrase_prefix` that only Tidemark refuses; highlight fragments after "U.S.A." and a symbol; an extra hourly bucket in `Australia/Lord_Howe`; sources with a byte-order mark, a comment or a key that ends in a dot get 400.
-- `load` refuses `2024-01-31 09:00-05:00`, which 0.2.0 loaded (seen once).
-- Four documented counters are absent until their first increment. The demo is untried on 5 to 11 cores. The end of [promises](promises.md) lists where the documents contradict each other.
-- Not tested: 30,000 writes/s; an upgrade during a drain; the rolling replacement of the CA; certificate expiry; heavy suggesters; alias swaps under load; WR-16 to WR-18, RD-11 and RD-12.
+- Nothing refuses an empty node of 0.2.0 that is added after a generation has indexing version 3; it would index by version 2.
+- A document write that was abandoned at a paused gateway is still executed late. So is an index change, if a proxy keeps the connection open (156).
+- A region can follow a rolled-back home if one relay is behind, one empty and one down. Emptied log nodes with an outdated `cluster.yaml` may found a new history if they outrun the gossip (128; `operator_emptied_nodes_with_outdated_config` passed once).
+- Loading exports: swapped aliases; an export against a backup of the recovered home, which may undo that home's changes (172); a definition that changed after the last tick (186).
+- After a second restore, `Membership.offerSnapshot` may take a lost history for compatible, and bring back 97. Gateways that were added after the backup answered 503 after a re-seed with two replaced relays (seen once).
+- Rolling back a rebuild that added `_source.excludes` may expose the fields unconfirmed. A preview of equal mappings needs no `admin`, although indexing versions 1 and 2 differ in `copy_to` (155). A started bulk continues after its key's revocation.
+- `load` reads `2024-01-31 09:00 -11` as an instant. elasticdump drops `__proto__` keys.
+- Differences from OpenSearch: seed 7000 of the differential test has a `phrase_prefix` that only Tidemark refuses; sources with a byte-order mark or a comment get 400; a `nested` field accepts scalars and ignores `strict`; one `top_hits` bucket with a fractional `missing` on a `long` field (seen once); `html_strip` has another state machine.
+- Nothing watches the roles' event loops, such as the leader's sequencer. Results of 1,000 sub-aggregations are decoded on a transport thread, for 7 to 11 s, and a blocked one now makes the node count as paused (177).
+- After a restart of all relays, a shard that was far behind stalls other indexes for its whole replay. A hung disk under an only copy may stall them for 55 s. With full disks, deleting one index made another answer 503 for 2 s (seen once).
+- A replica may copy files instead of replaying across a jump of positions. A gateway takes its route home from one relay, which may be stuck. `WriteSender`'s refresh of 2 s changes the presumed leader on a slower route.
+- Closing Ratis while a Raft port is cut takes 6 s; two such closes stopped writes for 13.8 s. A joining log node is admitted by its lag in entries, not bytes.
+- A burst of megabytes into a slow link with a short queue takes too long in the simulation. Inside a region, a stream whose queue exceeds 3 s times out, and is sent again.
+- A field name of 19 MB in `docvalue_fields` or `simple_query_string` got no answer within 7 s. Bodies of 5 MB for `_settings` take the leader up to 6 s each. After a `_meta` that is nested 498 deep, `GET /_mapping` gets 400.
+- One thread copies points in time to disk: 30 in a row were refused for up to 94 s (56). One `_msearch` of 150 heavy items gets 429 for most of them. Single library calls can exceed SE-07's 100 ms. A coalesced single write may wait behind another client's expensive document.
+- A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. File mappings still rose with 900 replicas. Updates of one expensive document got 429 for 281 of 300 bulk items.
+- During a rolling upgrade, a region that missed a switch is not `ready` for a later manual rebuild until it is released (169). Four documented counters are absent until their first increment.
+- Not measured: 30,000 writes/s; the cost of the new flow control and CPU shares at peak load; the scan of sources for field patterns in a large generation of indexing version 1 or 2. The demo is untried on 5 to 11 cores.
