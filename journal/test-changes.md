@@ -476,3 +476,45 @@ and 1.5 s for the minority log node. The simulation's election is a model of abo
   Its case at full load is skipped on larger machines, and we have no record of a run of it. CI has 32 cores, and runs 200 writes/s with 3 s.
 - `LogFaultSequenceTest`'s one timeout left no log, so its cause stays unproven. The lag of `AuditIT` (4.3 s) and `DelayedDeliveryIT` (5.7 s) under
   140 to 440 runnable threads is still not profiled ([ci.md](ci.md)). We did not repeat that overload. No limit of the three has changed.
+- `SharedLinkTest` still gives its backfill 16 s to ramp up, for the reason given above. `CpuSchedulerTest` demands only 0.1 s of CPU in 30 s for a
+  rebuild beside queued searches, not the former tenth of the node.
+
+## Second reading of the changes from `4866d0b6` to `8c9cbce2`
+
+2027-01-08. The reader, a model, read the changed and deleted lines of the existing tests, fixtures, models and scripts. It ran no model, script or
+campaign, and did not read most added cases. No checker's rule changed. It wrote the tests of the previous section, which have had no second reader.
+
+| change | verdict |
+| --- | --- |
+| `FlowControlTest`, three cases of a region below `write.min_rate` | **Less strict in write latency, which is the fix's cost.** An acknowledgement may take 1.5 s in two cases and 6 s in the third, in place of 100 ms. After an objection, two demand 100 ms again once the slowdown is detected, and the capacity of 300 has a test again. `recoversSoonAfterRegionHasBeenVerySlow` keeps 1.5 s throughout. Stricter in lag for a capacity of 1,000. |
+| `CatchUpLimitTest`, restored | Stricter than the deleted test: 3 s in place of 120, on the real `FlowControl`. Its last case still demands that a copy which is minutes behind, at under half of the write rate, holds back no writer. |
+| `read_point`, the searches with `MOVES` | **Less strict.** Both searches with two concurrent gateways are gone, and so is that with four restarts of any relay, because the larger model did not finish them. `ATOMIC_READS` cannot show a read that spans a move, which is now checked only with one gateway and two restarts. After an objection, one such search is `quick` again. |
+| `read_point`, the other searches; `log_restart` | Stricter. Two expected violations must now hold, `MERGED_LOSSES` is gone, and each new rule has a flag that violates it. |
+| `point_advance` excuses a copy in the state `PASSED` | As strict. Only new transitions reach that state, and the old ones keep their assertion. |
+| `CpuSchedulerTest` | As strict for the new rule, which throttles a rebuild where the old one suspended it. The case of its live stream was lost, and is back after an objection. |
+| `DiskBudgetTest` | As strict: a merge that does not fit must abort, where it had to wait. An expected failure is now a test. |
+| The index module's `SimulatedRegion` | **Exempts one more case, and is justified:** a replica may fail if it reports a lack of space, and its process has had disk pressure. |
+| `rebuild_loops_on_small_disk.py`, after a failure | **Less strict, and justified.** Its limit of two deletions now applies to each generation. The third had been counted across the new and the retained one. A loop still fails it, but the rerun did delete the retained replica twice. |
+| `search_many_points_closed_under_writes.py`, after a set-up failure | **Less strict.** Its writer now repeats a 429, but no longer checks the bulk's `errors`, so it would pass if every item were refused. It was not rerun. |
+| `history_known04_leader_fails_during_catch_up.py` | As strict by default. **`--lag-only` is less strict**, and shows only the fixed part of bug 67. |
+| `operator_export_lacks_expired_tombstone.py`, `operator_export_tombstones_and_late_load.py` | As strict about a wrong result. The first also passes if `export` refuses, names the cause and leaves no file; its control must still succeed. |
+| `MappingChangesTest`, `magento.json` | As strict, but **one request that was accepted must now be refused**: adding the date field `news_from`. The searches are unchanged. |
+| `InitCommandTest`, `ClientExamplesIT`, `ReorderBufferTest`, `FrameSenderTest`, `TailProbeTest`, `WriteRulesTest`, the other fixtures and scripts | As strict. They follow new parameters and larger positions, or gain options and type annotations. |
+| `BackupIT`, `StoredClusterIT`, `CatalogChangeResendTest`, `TopologyGossipTest`, `upgrade_load_in_mixed_cluster.py`, `library_power_loss_campaign.py` | Stricter. The last had exited with 0 after a violation. |
+
+These had had no second reader:
+
+| change | verdict |
+| --- | --- |
+| `ModelRelay` since `67681933` | As strict. The retention is a field with the old default. |
+| `IndexNode` and `SimulatedNode` since `67681933` | As strict. They follow the product's parameters, and add a hung disk, which only fixed scenarios inject. Every call of a checker is unchanged. |
+| `ResponseLimitsTest` in `a2618565` | Stricter. It drops only the order of concurrent items, and counts all 256 items and every bucket of the answered ones. |
+
+### `five_region_campaign.py` in place of the campaign on separate machines
+- **Stricter** where that campaign was eased: its writers use gateways that get faults, the links keep 200 Mbit/s, no drawn fault is skipped, and
+  too few faults of any kind are an error. Bench does prefer the gateway with the fewest outstanding requests, so a paused one holds few writes.
+- **Objection met.** At first the listings could answer 503 for any time, because bench allows failures and the audit reads only its own index.
+  Probes now search the listings, and a write outage has a limit of 10 s.
+- **Not restored:** a region's next fault waits for green health, so none is aimed at a log node's recovery. The old driver skipped
+  those faults, and they show bug 67.
+- **Less strict** in load, which one machine limits, and in bench's lag limit of 60 s. The 3 s are checked on the audit's writes.
