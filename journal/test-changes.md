@@ -518,3 +518,6 @@ These had had no second reader:
 - **Not restored:** a region's next fault waits for green health, so none is aimed at a log node's recovery. The old driver skipped
   those faults, and they show bug 67.
 - **Less strict** in load, which one machine limits, and in bench's lag limit of 60 s. The 3 s are checked on the audit's writes.
+
+After that reading, `search_many_points_closed_under_writes.py` checks the items again: it tolerates only 429, and demands 30,000 saved writes. That edit, and the
+reader's own changes to `ClusterSimulationTest`, `RecoveryScenarioTest` and `SizedRegion`, have had no second reader.

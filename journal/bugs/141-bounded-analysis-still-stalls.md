@@ -13,7 +13,7 @@ ends after 2 s. The normalizers of `term` and `terms` values at first kept a bud
 queries now runs in one budget, and that of its suggesters in another.
 
 Still open: a document just within the limit occupies its replicas for seconds, and flow control counts its bytes, not its
-steps. Nothing was tried for that, and no script shows it.
+steps. Nothing was tried for that.
 
 **Tests:** `AnalysisLimitsTest.limitsTheRescansOfUnclosedTags`; the script `stress_analysis_within_step_limit`, which alone
 covers the search and the dry run; `SearchBudgetsTest.sharesOneAnalysisBudgetAmongNormalizedValuesAndAmongSuggesters` and the script
@@ -24,4 +24,4 @@ covers the search and the dry run; `SearchBudgetsTest.sharesOneAnalysisBudgetAmo
 **Rejected or tried in vain:** A limit in proportion to a document's size, of 25,000,000 steps and 2,000 per byte: it refused
 documents well within the documented limits on tokens and patterns.
 
-The script `stress_accepted_documents_delay_replicas` shows what remains, and is expected to fail.
+The script `stress_accepted_documents_delay_replicas` shows what remains, and is expected to fail: 74 such documents in one bulk took 8.0 s, while 16 took 1.4 s.

@@ -34,13 +34,20 @@ def reproduce() -> list[str]:
         index = Index(cluster.get_url(), "listings", {"text": {"type": "text"}}, settings)
 
         def write_until_stopped() -> None:
+            saved_count = 0
             while not IS_CONTROL and not stopped.is_set():
                 lines = [
                     json.dumps(line) + "\n"
                     for number in generator.sample(range(30_000), 2000)
                     for line in ({"index": {"_id": str(number)}}, {"text": " ".join(generator.choices(WORDS, k=100))})
                 ]
-                send_checked("POST", f"{index.url}/_bulk", "".join(lines))
+                items = send_checked("POST", f"{index.url}/_bulk", "".join(lines)).body["items"]
+                statuses = [item["index"]["status"] for item in items]
+                if not set(statuses) <= {200, 201, 429}:
+                    raise RuntimeError(f"a bulk has items with the statuses {set(statuses)}")
+                saved_count += len(statuses) - statuses.count(429)
+            if not IS_CONTROL and saved_count < 30_000:
+                raise RuntimeError(f"only {saved_count} writes were saved, expected at least 30,000")
 
         writer = executor.submit(write_until_stopped)
         try:

@@ -9,7 +9,7 @@ import time
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from rebuild_support import require_status
 
-DOCUMENT_COUNT = 16
+DOCUMENT_COUNT = 100
 DEFINITION = {
     "settings": {
         "number_of_shards": 1,
@@ -34,10 +34,11 @@ def reproduce() -> list[str]:
         body = ('{"index":{}}\n' + json.dumps(find_accepted_source(url)) + "\n") * DOCUMENT_COUNT
         items = require_status(send_request("POST", f"{url}/_bulk?timeout=120s", body, 130), 200)["items"]
         start_time = time.monotonic()
-        count_url = f"{url}/_count?min_watermark={items[-1]['index']['_seq_no']}"
+        seq_nos = [item["index"]["_seq_no"] for item in items if "_seq_no" in item["index"]]
+        count_url = f"{url}/_count?min_watermark={max(seq_nos)}"
         wait_until(lambda: send_request("GET", count_url).status == 200, 120, 0.05)
         lag = time.monotonic() - start_time
-        print(f"the bulk was searchable after {lag:.1f} s")
+        print(f"{len(seq_nos)} saved documents were searchable after {lag:.1f} s")
         return [f"saved documents were searchable after {lag:.1f} s"] if lag > 3 else []
 
 
