@@ -521,3 +521,12 @@ These had had no second reader:
 
 After that reading, `search_many_points_closed_under_writes.py` checks the items again: it tolerates only 429, and demands 30,000 saved writes. That edit, and the
 reader's own changes to `ClusterSimulationTest`, `RecoveryScenarioTest` and `SizedRegion`, have had no second reader.
+
+## `ReadAvailabilityTest`'s cut past retention
+
+2027-01-08. Since `89b4b704`, four cases failed in their set-up, which demands a gap after a cut of 12 s: the region replayed the log instead, and was current
+within 0.5 s. The writes were the same on both commits, and they barely fill one segment of 16 kB. We infer that the relay now subscribes just before that
+segment is deleted. The test now also expires segments after 8 s. Its cut, load and assertions are unchanged.
+
+A build that always skips to the wall clock's position (bug 26) ran the cluster tests once. `CutoverIT` fails on it, since it must start below 2^32, so an
+unforced jump at its first write would fail it too.

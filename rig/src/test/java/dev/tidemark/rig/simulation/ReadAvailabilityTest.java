@@ -23,7 +23,10 @@ class ReadAvailabilityTest {
     private static final String OTHER_INDEX = "shops";
     private static final int WRITES_PER_SECOND = 100;
     private static final int ID_COUNT = 300;
-    private static final Map<String, String> SHORT_RETENTION = Map.of("channel.retention_bytes", "8kb");
+
+    /** The records of a cut barely fill the smallest segment, so only the limit by age ensures a gap. */
+    private static final Map<String, String> SHORT_RETENTION =
+            Map.of("channel.retention_bytes", "8kb", "channel.retention_time", "8s");
 
     private SimulatedCluster cluster;
     private RegionStatus lastStatus;
