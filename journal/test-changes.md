@@ -520,7 +520,8 @@ These had had no second reader:
 - **Less strict** in load, which one machine limits, and in bench's lag limit of 60 s. The 3 s are checked on the audit's writes.
 
 After that reading, `search_many_points_closed_under_writes.py` checks the items again: it tolerates only 429, and demands 30,000 saved writes. That edit, and the
-reader's own changes to `ClusterSimulationTest`, `RecoveryScenarioTest` and `SizedRegion`, have had no second reader.
+reader's own changes to `ClusterSimulationTest`, `RecoveryScenarioTest` and `SizedRegion`, have since been checked by a model reader
+([verdicts](#second-reading-of-the-retention-limit-the-bulk-check-and-the-restored-simulation-tests)).
 
 ## `ReadAvailabilityTest`'s cut past retention
 
@@ -530,3 +531,15 @@ segment is deleted. The test now also expires segments after 8 s. Its cut, load 
 
 A build that always skips to the wall clock's position (bug 26) ran the cluster tests once. `CutoverIT` fails on it, since it must start below 2^32, so an
 unforced jump at its first write would fail it too.
+
+## Second reading of the retention limit, the bulk check and the restored simulation tests
+
+2027-01-08. A model reader that wrote none of these changes read them, and ran nothing.
+
+| change | verdict |
+| --- | --- |
+| `ReadAvailabilityTest`'s retention time of 8 s | As strict. The cut, load, seed and assertions are unchanged, and the set-up still demands a gap. |
+| `search_many_points_closed_under_writes.py` in `2d4be5d9` | Stricter than its parent: it checks every item, and demands 30,000 saved writes. It still tolerates 429, as it has since `ab2003d3`. |
+| `ClusterSimulationTest` in `7a6ce52f` | As strict with the scripted cases in `CandidateSelectorTest`, `FailoverLagTest` and `ProgressCheckTest`; alone, it loses four seeds. That those no longer replayed their faults, and that the cases fail with planted defects, is taken from the record above. |
+| `RecoveryScenarioTest` in `7a6ce52f` | Stricter. It gains the case of a late shard, and the old cases keep their steps and assertions. |
+| `SizedRegion` in `7a6ce52f` | As strict. Only the visibility of `addNodes` changes. |
