@@ -208,3 +208,24 @@ The rebuild from home ended in every region, but only as the load ended, and ten
 
 Run 9's lag is explained in [lag-after-faults.md](lag-after-faults.md), its unfinished rebuild in [rebuild-takeover.md](rebuild-takeover.md#rebuilds-that-did-not-end), and run 7's full disks in
 [resource-budgets.md](resource-budgets.md#the-disk).
+
+## Five regions on one machine
+
+2027-01-08. `rig/scripts/repro/five_region_campaign.py` runs 15 nodes on loop volumes in a private network namespace, which gives one machine power losses and
+partitions of single nodes. Each region has its own loop of faults, so no fault is skipped, and two log nodes are never down at once. No fault disconnects
+a region, so the audit excuses nothing.
+
+The load was fixed before the first full run, at half of the highest step that 30 cores held for 20 s without faults, rebuilds or the audit: **5,000 writes/s
+and 500 searches/s.** The true ceiling lies between the last two steps; flow control admitted 14,600 writes/s in the third.
+
+| writes/s, with a tenth as many searches | highest lag from the scheduled time |
+| --- | --- |
+| 5,000 | 0.9 s |
+| 10,000 | 1.1 s |
+| 20,000 | 12.0 s, and 429s |
+
+A trial on ten cores at 500 writes/s had 17 faults in 140 s, no violation and at most 2.7 s of lag. A second reader then noted that the audit reads only its own
+index, so the listings could have failed unnoticed. Probes now search them through every gateway.
+
+On `87bec2e8`, the power-loss campaign passed seed 7101: 7 episodes and 125,046 saved writes. On `ea7b54db`, the partition campaign passed seed 7102 with three
+and with five log nodes, in 6 and 5 episodes.
