@@ -237,6 +237,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [198](198-pattern-error-quotes-hidden-keys.md) | fixed | leak | Caused by the fix of 161: the 400 for a field pattern reveals the keys of a hidden object. | `security_pattern_error_quotes_hidden_keys` |
 | [199](199-half-hour-bucket.md) | fixed | wrong | `calendar_interval: hour` has an extra bucket in `Australia/Lord_Howe`. | none |
 | [200](200-delete-by-query-reserves-no-memory.md) | fixed | promise | The pages of `_delete_by_query` reserve no gateway memory. | none |
+| [201](201-emptied-log-node-never-rejoins.md) | open | stall | An emptied log node does not rejoin under 5,000 writes/s. Seen once, in `five_region_campaign.py`. | none |
 
 ## Limits for which no fix is known
 
