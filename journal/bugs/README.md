@@ -276,6 +276,7 @@ Suspected losses and wrong answers come first. Most are from reading.
 - Rolling back a rebuild that added `_source.excludes` may expose the fields unconfirmed. A preview of equal mappings needs no `admin`, although indexing versions 1 and 2 differ in `copy_to` (155). A started bulk continues after its key's revocation.
 - `load` reads `2024-01-31 09:00 -11` as an instant. elasticdump drops `__proto__` keys.
 - Differences from OpenSearch: seed 7000 of the differential test has a `phrase_prefix` that only Tidemark refuses; sources with a byte-order mark or a comment get 400; a `nested` field accepts scalars and ignores `strict`; one `top_hits` bucket with a fractional `missing` on a `long` field (seen once); `html_strip` has another state machine.
+- No write should fail at a change of leader, but its outcome stays unknown if the next leader lacks its receipt. Not reproduced.
 - Nothing watches the roles' event loops, such as the leader's sequencer. Results of 1,000 sub-aggregations are decoded on a transport thread, for 7 to 11 s, and a blocked one now makes the node count as paused (177).
 - After a restart of all relays, a shard that was far behind stalls other indexes for its whole replay. A hung disk under an only copy may stall them for 55 s. With full disks, deleting one index made another answer 503 for 2 s (seen once).
 - A replica may copy files instead of replaying across a jump of positions. A gateway takes its route home from one relay, which may be stuck. `WriteSender`'s refresh of 2 s changes the presumed leader on a slower route.
