@@ -1,11 +1,24 @@
-# 201. An emptied log node does not rejoin under load
+# 201. An emptied log node did not rejoin under load
 
 **Found by:** the first full run of `five_region_campaign.py --seed 20270108 --write-rate 5000 --search-rate 500`, on `08e2b25e`.
 
-**How it showed:** A log node restarted with an empty disk, at about a million writes. The leader logged "changing the members" once, and nothing more about
-that change. Home stayed yellow for the remaining nine minutes, two of them without writes, so the campaign injected only 43 faults. The other checks of the
-audit and `bench` passed, with at most 2.4 s of lag and 1.4 s without a saved write. Seen once.
+**How it showed:** A log node restarted with an empty disk, at about a million writes. The leader logged "changing the members" once. Home stayed yellow for
+the remaining nine minutes, so the campaign injected only 43 faults.
 
-**Cause:** Not diagnosed. The first suspect is the fix of 190 (`742264bd`), which changed how a joining node is admitted.
+**Cause:** Ten seconds into the admission, the leader's appender for that node ended with `Failed to updateIncreasingly for nextIndex: 1099 -> 1013`. A late
+acknowledgement had raised the next index while a request was being built. Ratis restarts an appender only for a member. For a joining node it just drops it,
+then finds no lagging follower, and completes the change. The node was a member to which nobody sent anything.
 
-**Fix:** None yet. Only the campaign shows it.
+Any exception of an appender did this. By reading, a member's restart is broken too: the leader goes on counting the old appender's match index, and
+the next aborted admission removes the new appender.
+
+**Fix:** No exception reaches Ratis's restart. The failure of a joining node's appender aborts the admission, which starts again and keeps what was copied. That of a
+member's appender ends the term. A request is also discarded if the next index has moved, which leaves microseconds of that race instead of a read of the disk.
+
+**Tests:** `AppenderFailureTest`, `FollowerAppenderTest`; the script `logfaults_failed_appender_strands_member`. The script fails the appender by a purge during a
+slow read. No script forces the campaign's race.
+
+**Cost:** A change of leader when a member's appender fails.
+
+**Wrong guesses:** The fix of 190 had no part in it. The warning was missed twice, because its logger and its text contain neither "Ratis" nor "Raft". Counting a log's
+lines by thread and logger showed it at once. The two thread dumps held only the usage text of `jstack`.

@@ -11,6 +11,8 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The leader's sender to one follower: Ratis's, with the corrections below. */
 final class FollowerAppender extends GrpcLogAppender {
@@ -20,6 +22,9 @@ final class FollowerAppender extends GrpcLogAppender {
 
         void onStopped(FollowerAppender appender);
 
+        /** {@code appender} has ended with an exception, and nothing replaces it in this term or admission. */
+        void onFailed(FollowerAppender appender);
+
         void onUnreadableEntry(RaftLogIOException failure);
 
         /** Returns whether the leader must send nothing more in its term. */
@@ -28,6 +33,8 @@ final class FollowerAppender extends GrpcLogAppender {
         /** A request is about to reveal the commit index. */
         void onRequestCreated();
     }
+
+    private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
 
     /** Ratis loses a signal that arrives just before the wait, which would delay an entry to the next heartbeat. */
     private static final long MAX_WAIT_MILLIS = 10;
@@ -63,11 +70,20 @@ final class FollowerAppender extends GrpcLogAppender {
         return GuardedRpcType.getServices(getServer().getRaftServer());
     }
 
+    /**
+     * Throws no exception, because Ratis's restart of an appender is broken. It admits a joining follower at once, without
+     * an appender. A member gets a new one, whose acknowledgements count toward no commit.
+     */
     @Override
-    public void run() throws IOException {
+    public void run() {
         observer.onStarted(this);
         try {
             super.run();
+        } catch (IOException | RuntimeException e) {
+            if (isRunning()) {
+                observer.onFailed(this);
+                LOG.warn("cannot send the log to member {}", getFollowerId(), e);
+            }
         } finally {
             observer.onStopped(this);
         }
@@ -78,9 +94,13 @@ final class FollowerAppender extends GrpcLogAppender {
      * the follower, or while the log is idle, so a dead one would block every later membership change.
      */
     void checkAdmissionTimeout() {
-        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+        if (isFollowerJoining()) {
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
+    }
+
+    boolean isFollowerJoining() {
+        return getLeaderState().isFollowerBootstrapping(getFollower());
     }
 
     /** See {@link AppendWindow#pollAnswered}. */
@@ -156,7 +176,7 @@ final class FollowerAppender extends GrpcLogAppender {
             sentCommitIndex = getRaftLog().getLastCommittedIndex();
             request = super.newAppendEntriesRequest(callId, true);
         }
-        if (request == null || !isConsecutive(request)) {
+        if (request == null || !isConsecutive(request, getFollower().getNextIndex())) {
             return null;
         }
         if (request.getEntriesCount() > 0) {
@@ -186,12 +206,13 @@ final class FollowerAppender extends GrpcLogAppender {
     }
 
     /**
-     * Ratis reads the next index twice, for the previous entry and for the first one, and a reply can change it in
-     * between. The follower would fail such a request and restart its server, so the next round builds another.
+     * Returns whether the entries of {@code request} start after its previous entry, and at {@code nextIndex}. A reply can
+     * change the next index while Ratis builds a request. The follower or this appender would fail on such a request, so
+     * the next round builds another.
      */
-    static boolean isConsecutive(AppendEntriesRequestProto request) {
+    static boolean isConsecutive(AppendEntriesRequestProto request, long nextIndex) {
+        long previousIndex = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
         return request.getEntriesCount() == 0
-                || request.getEntries(0).getIndex()
-                        == (request.hasPreviousLog() ? request.getPreviousLog().getIndex() + 1 : 0);
+                || (request.getEntries(0).getIndex() == nextIndex && previousIndex + 1 == nextIndex);
     }
 }

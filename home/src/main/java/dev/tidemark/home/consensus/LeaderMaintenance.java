@@ -67,7 +67,9 @@ final class LeaderMaintenance {
             member.checkAdmissionTimeout();
             // Ratis's notification is lost if it comes just before the driver starts the term. And Ratis checks its
             // majority only while no entry is appended, so a cut-off leader would accept writes indefinitely.
-            if (!member.isLeader(led.getTerm()) || !member.hasActiveMajority(majorityTimeout)) {
+            if (!member.isLeader(led.getTerm())
+                    || !member.hasActiveMajority(majorityTimeout)
+                    || member.hasFailedAppender(led.getTerm())) {
                 driver.endLeadership(led);
             } else if (statusRound.isDone() && context.loop().getNanoTime() - lastPollNanos >= POLL_INTERVAL_NANOS) {
                 lastPollNanos = context.loop().getNanoTime();

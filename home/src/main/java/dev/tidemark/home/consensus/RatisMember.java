@@ -89,6 +89,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private volatile @Nullable String failure;
     private volatile boolean campaignDeferred;
     private volatile long abandonedTerm = -1;
+    private volatile long failedAppenderTerm = -1;
     private volatile long earliestCampaignNanos = System.nanoTime();
 
     /** Ratis's stream to the open segment at the last sync of the directory. Confined to its log worker. */
@@ -304,6 +305,11 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         return division.getInfo().isLeader() && getTerm() == term;
     }
 
+    /** Returns whether some member receives nothing more in {@code term}. */
+    boolean hasFailedAppender(long term) {
+        return failedAppenderTerm == term;
+    }
+
     /** Returns whether this leader and the followers that answered within {@code timeout} form a majority. */
     boolean hasActiveMajority(Duration timeout) {
         Collection<RaftPeer> peers = division.getRaftConf().getCurrentPeers();
@@ -454,6 +460,22 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     @Override
     public void onStopped(FollowerAppender appender) {
         appenders.remove(appender);
+    }
+
+    /** The next admission, or the next term, has a new appender. */
+    @Override
+    public void onFailed(FollowerAppender appender) {
+        long term = getTerm();
+        // A leader that steps down holds the division's monitor while it waits for the appender's thread.
+        Thread.startVirtualThread(() -> {
+            synchronized (division) {
+                if (!appender.isFollowerJoining()) {
+                    failedAppenderTerm = term;
+                } else if (isLeader(term)) {
+                    abortAdmission();
+                }
+            }
+        });
     }
 
     @Override

@@ -11,8 +11,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FollowerAppenderTest {
     @ParameterizedTest
-    @CsvSource({"5, 6, true", ", 0, true", "20, , true", ", , true", "20, 6, false", "5, 21, false", ", 6, false"})
-    void sendsOnlyEntriesThatFollowThePreviousEntry(Long previousIndex, Long firstIndex, boolean expectedConsecutive) {
+    @CsvSource({
+        "5, 6, 6, true",
+        ", 0, 0, true",
+        "20, , 6, true",
+        ", , 6, true",
+        "20, 6, 6, false",
+        "5, 21, 21, false",
+        ", 6, 6, false",
+        "5, 6, 21, false"
+    })
+    void sendsOnlyEntriesThatFollowThePreviousEntry(
+            Long previousIndex, Long firstIndex, long nextIndex, boolean expectedConsecutive) {
         AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder();
         if (previousIndex != null) {
             request.setPreviousLog(TermIndexProto.newBuilder().setTerm(1).setIndex(previousIndex));
@@ -21,7 +31,7 @@ class FollowerAppenderTest {
             request.addEntries(LogEntryProto.newBuilder().setTerm(1).setIndex(firstIndex));
         }
 
-        assertThat(FollowerAppender.isConsecutive(request.build())).isEqualTo(expectedConsecutive);
+        assertThat(FollowerAppender.isConsecutive(request.build(), nextIndex)).isEqualTo(expectedConsecutive);
     }
 
     @ParameterizedTest
