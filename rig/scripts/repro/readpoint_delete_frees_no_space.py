@@ -5,33 +5,22 @@ becomes current. --control does not fill the disks.
 """
 
 import contextlib
-import tempfile
 import time
-from pathlib import Path
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from region_support import (
     create_index,
+    exhaust_inodes,
     list_nodes,
     list_replicas,
     mount_volume,
     require_condition,
-    run_command,
     wait_for_green,
     write_documents,
 )
 
 REGION = "us-east"
 RECOVERY_TIMEOUT = 75
-INODE_COUNT = 1000
-
-
-def exhaust_inodes(mount_point: Path) -> None:
-    require_condition(mount_point.is_mount(), f"{mount_point} is a mount point")
-    run_command("mount", "-o", f"remount,nr_inodes={INODE_COUNT}", mount_point)
-    with contextlib.suppress(OSError):
-        for _ in range(INODE_COUNT):
-            tempfile.mkdtemp(prefix="filler", dir=mount_point)
 
 
 def reproduce() -> list[str]:

@@ -7,6 +7,7 @@ import random
 import re
 import shutil
 import subprocess
+import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -163,3 +164,11 @@ def fill_volume(mount_point: Path) -> Path:
         for _ in range(1 << 14):
             file.write(bytes(1 << 16))
     return path
+
+
+def exhaust_inodes(mount_point: Path, inode_count: int = 1000) -> None:
+    require_condition(mount_point.is_mount(), f"{mount_point} is a mount point")
+    run_command("mount", "-o", f"remount,nr_inodes={inode_count}", mount_point)
+    with suppress(OSError):
+        for _ in range(inode_count):
+            tempfile.mkdtemp(prefix="filler", dir=mount_point)

@@ -84,6 +84,10 @@ public final class ReplicaManager {
             neededNanos = nowNanos;
             failedNanos = nowNanos;
         }
+
+        boolean hasFailed() {
+            return reopenDelayNanos > 0;
+        }
     }
 
     private final NodeServices services;
@@ -431,13 +435,14 @@ public final class ReplicaManager {
 
     /**
      * After a restart, the replay of a generation that is being built would take half of the CPU from the serving
-     * one's.
+     * one's. A serving replica that has failed may never recover, and peers may be waiting for this node's backfill.
      */
     private boolean awaitsServingReplicas(ShardId shard) {
         RegionSnapshot current = findRegion().orElseThrow();
         return !current.isServed(shard)
                 && slots.keySet().stream()
                         .anyMatch(other -> other.indexId() == shard.indexId()
+                                && !Objects.requireNonNull(slots.get(other)).hasFailed()
                                 && current.isReadAtPoint(other)
                                 && current.listPlacedNodes(other)
                                         .contains(current.getNode().name())

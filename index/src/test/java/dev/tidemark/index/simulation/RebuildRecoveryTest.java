@@ -364,6 +364,19 @@ class RebuildRecoveryTest extends RecoveryFixture {
     }
 
     @Test
+    void peerBuildsTheShardOfANodeWhoseServingReplicaCannotRecover() throws IOException {
+        region.cutsOver = false;
+        region.crashNode("a");
+        region.startNode("a", region.createDisk());
+        region.processes.get("a").storage().outOfInodes = true;
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+
+        region.simulation.runFor(Duration.ofSeconds(40));
+
+        assertThat(getTargetStatus("b").exactFromSeqNo()).isPositive();
+    }
+
+    @Test
     void peerTakesOverTheBackfillOfADeadReplica() throws IOException {
         region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
         region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 0);

@@ -29,6 +29,7 @@ import org.apache.lucene.store.NoLockFactory;
 final class VolatileStorage implements NodeStorage {
     final Path path;
     volatile boolean full;
+    volatile boolean outOfInodes;
     DiskPressure pressure = DiskPressure.NONE;
 
     /** The free space while there is no pressure. */
@@ -121,6 +122,10 @@ final class VolatileStorage implements NodeStorage {
     }
 
     private Directory openDirectory(Path directory) throws IOException {
+        if (outOfInodes) {
+            faulty = true;
+            throw new IOException("No space left on device");
+        }
         return new FilterDirectory(new MMapDirectory(directory, NoLockFactory.INSTANCE)) {
             @Override
             public IndexOutput createOutput(String name, IOContext context) throws IOException {
