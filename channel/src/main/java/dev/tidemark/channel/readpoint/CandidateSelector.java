@@ -124,10 +124,11 @@ final class CandidateSelector {
             }
             held |= vote == Vote.HOLDS;
         }
-        // A deletion keeps that index fresh, and frees the disk space that the other indexes may lack.
+        // Deleting an index with a live replica keeps it fresh, and frees disk space that other indexes may lack.
         boolean deletesServedIndex = pointCatalog.stream()
                 .flatMap(served -> served.indexes().stream())
-                .anyMatch(index -> catalog.findIndex(index.id()).isEmpty());
+                .filter(index -> catalog.findIndex(index.id()).isEmpty())
+                .anyMatch(index -> liveReplicas.keySet().stream().anyMatch(shard -> shard.indexId() == index.id()));
         return held || deletesServedIndex ? Vote.HOLDS : Vote.ABSTAINS;
     }
 

@@ -224,6 +224,14 @@ class CandidateSelectorTest {
     }
 
     @Test
+    void doesNotPassTheDeletionOfAnIndexBeforeAnyReplicaHasReported() {
+        Optional<Catalog> afterDeletion = findCatalog(1);
+        hasOtherIndex = true;
+        catalogs = seqNo -> seqNo == 1 ? findCatalog(1) : afterDeletion;
+        assertThat(selectTickNumber(CUTOVER)).isEmpty();
+    }
+
+    @Test
     void keepsTheLogOnlyForAMinuteForANodeThatReportsButIsNotLive() {
         List<String> nodes = List.of("index-1");
         ReplicaStatus replica =
