@@ -15,7 +15,14 @@ final class Eviction {
     /** Rises with each attempt, also if the file system frees deleted files late. */
     private double requiredFreeBytes;
 
-    void beginEviction(boolean abandons) {
+    private long initialFreeBytes;
+
+    /** The space that became free before the replica's files were deleted, which thus did not occupy it. */
+    private long unrelatedBytes;
+
+    void beginEviction(boolean abandons, long freeBytes) {
+        initialFreeBytes = freeBytes;
+        unrelatedBytes = 0;
         active = true;
         deleted = false;
         abandoned = abandons || retried;
@@ -34,10 +41,16 @@ final class Eviction {
         return active && abandoned && deleted;
     }
 
+    /** Takes the free space just before a deletion that was delayed. */
+    void beginDeletion(long freeBytes) {
+        unrelatedBytes = Math.max(0, freeBytes - initialFreeBytes);
+    }
+
     /** Takes the free space once the replica's files are gone. Later calls have no effect. */
     void recordDeletion(long freeBytes) {
         if (!deleted && abandoned) {
-            requiredFreeBytes = REQUIRED_GROWTH_FACTOR * Math.max(requiredFreeBytes, (double) freeBytes);
+            requiredFreeBytes =
+                    REQUIRED_GROWTH_FACTOR * Math.max(requiredFreeBytes, (double) (freeBytes - unrelatedBytes));
         }
         deleted = true;
     }

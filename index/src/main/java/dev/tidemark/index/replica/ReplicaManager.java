@@ -312,6 +312,7 @@ public final class ReplicaManager {
     private void updateEvictedShard(ShardId shard, Slot slot, RegionSnapshot current) {
         Eviction eviction = Objects.requireNonNull(evictions.get(shard));
         if (isWithdrawnFor(slot, EVICTION_DELAY, current.getView())) {
+            eviction.beginDeletion(services.storage().measureFreeBytes());
             slot.discarded = new CompletableFuture<>();
         } else if (slot.withdrawnNanos == null) {
             eviction.recordDeletion(services.storage().measureFreeBytes());
@@ -360,7 +361,9 @@ public final class ReplicaManager {
                 "Shard {} does not serve and is deleted, because the disk is almost full. Its generation needs more space on this node",
                 shard);
         Slot slot = Objects.requireNonNull(slots.get(shard));
-        evictions.computeIfAbsent(shard, _ -> new Eviction()).beginEviction(abandons);
+        evictions
+                .computeIfAbsent(shard, _ -> new Eviction())
+                .beginEviction(abandons, services.storage().measureFreeBytes());
         if (slot.discarded == null && hasNeverBeenExact(shard)) {
             slot.discarded = new CompletableFuture<>();
         }

@@ -128,6 +128,21 @@ class RebuildRecoveryTest extends RecoveryFixture {
     }
 
     @Test
+    void builtShardIsRestoredAfterTwoShortPeaksOfDiskUsage() {
+        region.cutsOver = false;
+        region.home.beginRebuild(Generation.Source.HOME, List.of(List.of("a")), "text");
+        VolatileStorage storage = region.processes.get("a").storage();
+        for (int peakCount = 0; peakCount < 2; peakCount++) {
+            region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+            storage.pressure = DiskPressure.CRITICAL;
+            region.simulation.runFor(Duration.ofSeconds(1));
+            storage.pressure = DiskPressure.NONE;
+        }
+
+        region.awaitCondition("restore", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+    }
+
+    @Test
     void peerTakesOverABackfillThatStaysPaused() {
         region.cutsOver = false;
         region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "text");
