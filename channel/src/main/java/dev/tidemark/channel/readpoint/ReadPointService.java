@@ -320,17 +320,23 @@ public final class ReadPointService implements RelayObserver {
 
     private void publishPoint(Tick point) {
         timeline.recordTick(Stage.PUBLISHED, point);
-        // I5: while home is unreachable, the log is the only way back to the point for a replica that restarts.
-        long floorSeqNo = homeReachable
-                ? replicas.getReplayFloorSeqNo(context.getTopology().listNodes(region, Role.INDEX))
-                : store.getPendingState().replayFloorSeqNo();
-        store.raiseHints(point, Math.min(floorSeqNo, point.seqNo()));
+        store.raiseHints(point, computeReplayFloorSeqNo());
         freshness.discardSamplesBefore(point);
         if (point.catalogSeqNo() > 0 && store.findCatalog(point.catalogSeqNo()).isEmpty()) {
             peerCatalogs
                     .fetchCatalog(point.catalogSeqNo())
                     .thenAccept(catalog -> loop.execute(() -> store.addCatalog(catalog)));
         }
+    }
+
+    /** The floor passes a point that waits for a backfill, because no replica replays the log from there. */
+    private long computeReplayFloorSeqNo() {
+        // I5: while home is unreachable, the log is the only way back to the point for a replica that restarts.
+        return homeReachable
+                ? Math.min(
+                        replicas.getReplayFloorSeqNo(context.getTopology().listNodes(region, Role.INDEX)),
+                        register.getSyncedTick().seqNo())
+                : store.getPendingState().replayFloorSeqNo();
     }
 
     private void probeHomeAsLeaf() {
@@ -356,6 +362,8 @@ public final class ReadPointService implements RelayObserver {
             return;
         }
         sendProbe();
+        // On full disks an exchange may end only after retention has freed space.
+        store.raiseHints(getPublishedTick(), computeReplayFloorSeqNo());
         // The exchange of a candidate also renews the point and its lag.
         if (!exchangedSinceProbe) {
             runExchange(Tick.ZERO);

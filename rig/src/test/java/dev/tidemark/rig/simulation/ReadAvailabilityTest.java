@@ -9,6 +9,7 @@ import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.home.api.WriteOperation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -174,6 +175,28 @@ class ReadAvailabilityTest {
         disks.setFull(false);
         runForSeconds(3);
         assertThat(lastStatus.unavailableNodes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void enforcesRetentionWhileThePointWaitsForABackfill(boolean hasFullRegisterDisks) {
+        Map<String, String> settings = new HashMap<>(SHORT_RETENTION);
+        settings.put("backfill.max_rate", "1kbit");
+        settings.put("backfill.chunk_bytes", "100b");
+        settings.put("index.commit_interval", "300ms");
+        startCluster(1, settings);
+        cutOffPastRetention();
+        runForSeconds(5);
+        for (String relay : List.of("eu-relay-1", "eu-relay-2", "eu-relay-3")) {
+            cluster.getNode(relay).getDisks().register.setFull(hasFullRegisterDisks);
+        }
+        NodeDisks disks = cluster.getNode("eu-relay-1").getDisks();
+        List<String> earlierFiles = List.copyOf(disks.relayLog.listFiles());
+
+        runForSeconds(25);
+
+        assertThat(lastStatus.lagMs()).isGreaterThan(30_000);
+        assertThat(disks.relayLog.listFiles()).doesNotContainAnyElementsOf(earlierFiles);
     }
 
     private void startCluster(int copyCount, Map<String, String> settings) {
