@@ -1,7 +1,7 @@
 """A `DELETE /index` that got 503 is executed after its `timeout`, and deletes a newer index with its saved writes (WR-01, WR-04).
 
 The client repeats the failed delete, creates the index again and loads it. Meanwhile the first request waits:
-  default: in the TCP connection from its gateway to the leader, which is cut for 2.5 s;
+  default: in the TCP connection from its gateway to the leader, while that gateway is cut off for 2.5 s;
   --routed: for 40 s in a paused relay of the region through which its gateway reaches home. This variant needs no root.
 The control has the same faults, and sends a document delete instead of the first index delete.
 """
@@ -64,7 +64,7 @@ def reproduce_with_cut() -> list[str]:
             recreate_index(cluster.get_url(node))
         leader = cluster.wait_for_leader()
         follower, other_follower = (node for node in cluster.list_nodes() if node != leader)
-        cluster.cut_links([follower], [leader])
+        cluster.cut_links([follower], [leader, other_follower])
         request_time = time.monotonic()
         send_failing_delete(cluster.get_url(follower), 500)
         recreate_index(cluster.get_url(other_follower))
