@@ -9,12 +9,14 @@
 **Fix.** The leader does not count the rows of an export as an index's last write. `load` sends the position before the first record that it finds, so the change
 succeeds only if every record from there on is such a row.
 
-**Tests.** `CatalogChangeResendTest.hidesNoWriteAboveIfMaxSeqNo`; the script `operator_load_refuses_moved_alias`.
+At first only that leader knew which records were rows, so the second load still failed after an election. The catalog now holds the position after which an index has had only
+such rows (`ChangePositions.writeSeqNoBound`). The leader stores it directly before the first row, and clears it directly before the next other write. It is therefore true in
+every prefix of the log, also if the leader or `load` dies halfway.
 
-**Cost.** The check reads all changed documents of the old index, not only the first. Not measured.
+**Tests.** `CatalogChangeResendTest.hidesNoWriteAboveIfMaxSeqNo` and `distinguishesExportRowsFromNewWritesAcrossLeaders`; the script `operator_load_refuses_moved_alias`, also with `--leader-change`.
 
-**What remains.** After a change of leader between the two loads, the second still fails, and names that cause. The operator must then move the alias.
+**Cost.** The check reads all changed documents of the old index, not only the first. Two more catalog records for each loaded index. Neither was measured. Release 0.2.0 drops the
+component, which makes `load` refuse as before.
 
-**Considered in vain.** A checksum of v1's rows in v2's file differs as soon as one row is a no-op. Taking the alias off v1 first stops its readers.
-
-The variant `--leader-change` shows that, and is expected to fail.
+**Considered in vain.** A checksum of v1's rows in v2's file differs as soon as one row is a no-op. Taking the alias off v1 first stops its readers. A receipt that `load`
+stores at its end cannot tell a client's delete from an equal row. A flag on each record would change the Raft entry, and so end the rolling upgrade.

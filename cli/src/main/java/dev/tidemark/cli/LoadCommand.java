@@ -235,8 +235,7 @@ final class LoadCommand implements Callable<Integer> {
         }
         refreshIndex(target);
         if (export != null) {
-            DocumentUpload.Totals totals = upload.getTotals();
-            export.finishIndex(totals.savedCount() - totals.unchangedCount(), totals.unchangedCount());
+            export.finishIndex();
         }
         return upload.getTotals().rejectedCount();
     }

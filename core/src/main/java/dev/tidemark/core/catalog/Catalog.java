@@ -25,6 +25,14 @@ public record Catalog(long seqNo, History history, Topology topology, List<Index
         return new Catalog(seqNo, history, topology, List.of(), settings);
     }
 
+    /** Returns the catalog at {@code newSeqNo}, in which {@code replacement} replaces the index with its id. */
+    public Catalog replaceIndex(IndexMetadata replacement, long newSeqNo) {
+        List<IndexMetadata> newIndexes = indexes.stream()
+                .map(index -> index.id() == replacement.id() ? replacement : index)
+                .toList();
+        return new Catalog(newSeqNo, history, topology, newIndexes, settings);
+    }
+
     /** Returns the index that has {@code name} as its name or as an alias. */
     public Optional<IndexMetadata> findIndex(String name) {
         return indexes.stream()

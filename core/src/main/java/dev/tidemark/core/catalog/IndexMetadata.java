@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +23,13 @@ public record IndexMetadata(
         List<Generation> generations,
         Map<String, Integer> activeGenerations,
         @Nullable Rebuild rebuild,
-        List<String> aliases) {
+        List<String> aliases,
+        ChangePositions changes) {
     public IndexMetadata {
         // A catalog of format version 2 lacks the component.
         aliases = Objects.requireNonNullElse(aliases, List.of());
+        // A catalog of release 0.2.0 lacks the component.
+        changes = Objects.requireNonNullElse(changes, ChangePositions.NONE);
     }
 
     /** Describes a new index. To change an existing one, use {@link #withGenerations}, which keeps its aliases. */
@@ -35,16 +39,31 @@ public record IndexMetadata(
             List<Generation> generations,
             Map<String, Integer> activeGenerations,
             @Nullable Rebuild rebuild) {
-        this(id, name, generations, activeGenerations, rebuild, List.of());
+        this(id, name, generations, activeGenerations, rebuild, List.of(), ChangePositions.NONE);
     }
 
     public IndexMetadata withGenerations(
             List<Generation> newGenerations, Map<String, Integer> newActiveGenerations, @Nullable Rebuild newRebuild) {
-        return new IndexMetadata(id, name, newGenerations, newActiveGenerations, newRebuild, aliases);
+        return new IndexMetadata(id, name, newGenerations, newActiveGenerations, newRebuild, aliases, changes);
     }
 
-    public IndexMetadata withAliases(List<String> newAliases) {
-        return new IndexMetadata(id, name, generations, activeGenerations, rebuild, newAliases);
+    /** Returns this index with the aliases of the catalog at {@code seqNo}. */
+    public IndexMetadata withAliases(List<String> newAliases, long seqNo) {
+        List<String> changedAliases = Stream.concat(aliases.stream(), newAliases.stream())
+                .filter(alias -> aliases.contains(alias) != newAliases.contains(alias))
+                .toList();
+        return new IndexMetadata(
+                id,
+                name,
+                generations,
+                activeGenerations,
+                rebuild,
+                newAliases,
+                changes.recordAliases(changedAliases, seqNo));
+    }
+
+    public IndexMetadata withChanges(ChangePositions newChanges) {
+        return new IndexMetadata(id, name, generations, activeGenerations, rebuild, aliases, newChanges);
     }
 
     public Optional<Generation> findGeneration(int number) {

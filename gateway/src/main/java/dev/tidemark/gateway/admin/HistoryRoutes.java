@@ -6,6 +6,7 @@ import dev.tidemark.channel.relay.DeleteScan;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -28,8 +29,10 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -49,7 +52,8 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
             List<History.Epoch> epochs,
             @Nullable List<History.Epoch> homeEpochs,
             List<String> relays,
-            List<ServedIndex> indexes) {}
+            List<ServedIndex> indexes,
+            Map<Long, ChangePositions> changesByIndexId) {}
 
     /**
      * An index as a region serves it.
@@ -113,7 +117,13 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
         return RestResponse.ofJson(
                 200,
                 Json.MAPPER.writeValueAsBytes(new RegionHistory(
-                        point.tick().seqNo(), point.catalog().history().epochs(), homeEpochs, listRelays(), indexes)));
+                        point.tick().seqNo(),
+                        point.catalog().history().epochs(),
+                        homeEpochs,
+                        listRelays(),
+                        indexes,
+                        point.catalog().indexes().stream()
+                                .collect(Collectors.toMap(IndexMetadata::id, IndexMetadata::changes)))));
     }
 
     private <R> CompletableFuture<R> callRelay(RestRequest request, Request<R> call) {

@@ -50,7 +50,7 @@ public final class AliasEditor {
             throw new ApiException(404, "aliases_not_found_exception", "aliases " + missingAliases + " missing");
         }
         List<IndexMetadata> indexes = catalog.indexes().stream()
-                .map(index -> index.withAliases(List.copyOf(aliases.apply(index))))
+                .map(index -> index.withAliases(List.copyOf(aliases.apply(index)), seqNo))
                 .toList();
         checkAliases(indexes);
         return indexes.equals(catalog.indexes())

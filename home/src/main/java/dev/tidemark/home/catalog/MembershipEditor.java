@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** The transitions that change members or placement, with the conventions of {@link CatalogEditor}. */
 public final class MembershipEditor {
@@ -120,10 +122,25 @@ public final class MembershipEditor {
 
     /** Changes the layouts only. {@link ShardBalancer} then adds or drops the copies. */
     public Catalog updateIndexSettings(String indexName, String changesJson) {
-        long indexId = catalog.getIndex(indexName).id();
-        return mapGenerations((index, generation) -> index.id() == indexId
+        IndexMetadata original = catalog.getIndex(indexName);
+        Catalog next = mapGenerations((index, generation) -> index.id() == original.id()
                 ? generation.withLayout(Layouts.updateSettings(generation.layout(), changesJson))
                 : generation);
+        IndexMetadata updated = next.getIndex(indexName);
+        return next.replaceIndex(
+                updated.withChanges(
+                        updated.changes().recordSettings(listChangedSettings(original, updated), editor.seqNo())),
+                next.seqNo());
+    }
+
+    private static List<String> listChangedSettings(IndexMetadata original, IndexMetadata updated) {
+        JsonNode before =
+                Layouts.renderSettings(original.getTargetGeneration().layout()).required("index");
+        JsonNode after =
+                Layouts.renderSettings(updated.getTargetGeneration().layout()).required("index");
+        return Stream.concat(before.propertyNames().stream(), after.propertyNames().stream())
+                .filter(name -> !before.path(name).equals(after.path(name)))
+                .toList();
     }
 
     /** The settings include the replica counts by region. */

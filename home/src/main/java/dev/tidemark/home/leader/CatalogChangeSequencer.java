@@ -148,7 +148,7 @@ final class CatalogChangeSequencer {
             boolean keepsNames = next.findIndex(index.id())
                     .filter(changed -> changed.aliases().containsAll(index.aliases()))
                     .isPresent();
-            long seqNoBound = proposer.getWriteSeqNoBound(index.id());
+            long seqNoBound = proposer.getWriteSeqNoBound(index);
             if (!keepsNames && seqNoBound > ifMaxSeqNo) {
                 throw new ApiException(
                         409,

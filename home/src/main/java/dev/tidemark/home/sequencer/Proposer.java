@@ -1,5 +1,6 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
@@ -147,15 +148,28 @@ public final class Proposer {
         return appendedSeqNo;
     }
 
-    /** Raises {@link #getWriteSeqNoBound} to {@code record}. */
-    void recordNewWrite(DocumentRecord record) {
-        lastWriteSeqNosByIndexId.put(record.indexId(), record.seqNo());
-    }
+    /**
+ * Must precede each document record. The catalog passes {@link #getWriteSeqNoBound} on to later leaders, from the first row of an
+ * export until the next other write. That takes at most three catalogs for an index in a term.
+ */
+void prepareWrite(long indexId, boolean restoresLostWrite) {
+if (!lastWriteSeqNosByIndexId.containsKey(indexId)) {
+IndexMetadata index = catalog.findIndex(indexId).orElseThrow();
+long seqNoBound = restoresLostWrite ? getWriteSeqNoBound(index) : 0;
+if (seqNoBound != index.changes().writeSeqNoBound()) {
+var _ = proposeCatalog(catalog.replaceIndex(index.withChanges(index.changes().withWriteSeqNoBound(seqNoBound)), nextSeqNo), null);
+}
+}
+if (!restoresLostWrite) {
+lastWriteSeqNosByIndexId.put(indexId, nextSeqNo);
+}
+}
 
-    /** Returns a position after which the index was neither created nor written, except to restore a lost write. Proposed records count. */
-    public long getWriteSeqNoBound(long indexId) {
-        return lastWriteSeqNosByIndexId.getOrDefault(indexId, Math.max(indexId, inheritedSeqNo));
-    }
+/** Returns a position after which the index was neither created nor written, except to restore a lost write. Proposed records count. */
+public long getWriteSeqNoBound(IndexMetadata index) {
+long storedSeqNo = index.changes().writeSeqNoBound();
+return lastWriteSeqNosByIndexId.getOrDefault(index.id(), storedSeqNo > 0 ? storedSeqNo : Math.max(index.id(), inheritedSeqNo));
+}
 
     /** Reads the leader's clock. A sender may learn the timestamp only after {@link #awaitEpochCommit}. */
     public LeaderTimestamp createTimestamp() {

@@ -281,6 +281,8 @@ public final class Sequencer {
             case Resolution.StoreFailed _ ->
                 suspendRequest(item, _ -> term.loop().schedule(STORE_RETRY_DELAY, () -> resumeRequest(item.request())));
             case Resolution.Changed change -> {
+                WriteCondition condition = item.getOperation().condition();
+                proposer.prepareWrite(change.key().indexId(), condition != null && condition.restoresLostWrite());
                 DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
                 DocumentState state = change.createState(record.seqNo());
                 int recordBytes = record.id().length() + state.getSourceLength();
@@ -294,10 +296,6 @@ public final class Sequencer {
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.proposeDocument(record, change.delta(), recordBytes, cost);
-                WriteCondition condition = item.getOperation().condition();
-                if (condition == null || !condition.restoresLostWrite()) {
-                    proposer.recordNewWrite(record);
-                }
                 queue.updateExpectedRecordBytes(item, change.weightedBytes());
                 completeItem(item, result);
             }

@@ -8,6 +8,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.home.api.AbortRebuildRequest;
@@ -23,6 +24,7 @@ import dev.tidemark.home.api.LeaderTimestamp;
 import dev.tidemark.home.api.ReseedRequest;
 import dev.tidemark.home.api.UpdateAliasesRequest;
 import dev.tidemark.home.api.UpdateAliasesRequest.Action;
+import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.UpdateSettingsRequest;
 import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.api.WriteOperation;
@@ -38,6 +40,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
@@ -243,6 +246,53 @@ class CatalogChangeResendTest {
         home.awaitResponse(sendChange(change, home::send, checkedSeqNo));
         assertThat(getCatalog().findIndex("shop").map(IndexMetadata::name).orElse(""))
                 .isEqualTo(movesAlias ? "next" : "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 200", "0, 409", "1, 409", "2, 409"})
+    void distinguishesExportRowsFromNewWritesAcrossLeaders(int newWriteIndex, int expectedStatus) {
+        home.createIndex("items", "{}");
+        long sharedSeqNo = home.getApplied().seqNo();
+        var restoring = new WriteCondition(WriteCondition.VersionType.INTERNAL, null, null, null, sharedSeqNo, true);
+        for (int writeIndex = 0; writeIndex < 3; writeIndex++) {
+            WriteCondition condition = writeIndex == newWriteIndex ? null : restoring;
+            assertThat(home.write(new WriteOperation(
+                                    WriteOperation.Type.DELETE, "items", "id" + writeIndex, new byte[0], condition))
+                            .getFirst()
+                            .seqNo())
+                    .isGreaterThan(sharedSeqNo);
+            home.changeLeader();
+        }
+
+        CompletableFuture<CatalogResponse> response = sendChange(DELETE_INDEX, home::send, sharedSeqNo);
+
+        if (expectedStatus == 200) {
+            assertThat(home.awaitResponse(response).catalog().indexes()).isEmpty();
+        } else {
+            assertStatus(response, expectedStatus);
+        }
+    }
+
+    @Test
+    void recordsThePositionOfAChangeBackToAnEarlierValue() {
+        home.createIndex("items", "{'aliases':{'kept':{}}}");
+        long sharedSeqNo = home.getApplied().seqNo();
+        for (boolean enabled : List.of(true, false)) {
+            executeChange(new UpdateAliasesRequest(List.of(new Action(enabled, "items", "shop"))));
+            executeChange(new UpdateIndexSettingsRequest("items", "{\"allow_recreate\":\"" + enabled + "\"}"));
+        }
+        home.changeLeader();
+
+        ChangePositions changes = getCatalog().getIndex("items").changes();
+        assertThat(changes.getAliasSeqNo("shop")).isGreaterThan(sharedSeqNo);
+        assertThat(changes.getSettingSeqNo("allow_recreate")).isGreaterThan(changes.getAliasSeqNo("shop"));
+        assertThat(changes.getAliasSeqNo("kept")).isLessThan(sharedSeqNo);
+        assertThat(changes.getSettingSeqNo("number_of_replicas")).isZero();
+
+        ChangePositions evicted = changes.recordAliases(
+                IntStream.range(0, 128).mapToObj(Integer::toString).toList(), Long.MAX_VALUE);
+        assertThat(evicted.seqNosByAlias()).doesNotContainKey("shop");
+        assertThat(evicted.getAliasSeqNo("shop")).isEqualTo(changes.getAliasSeqNo("shop"));
     }
 
     private long deleteDocument(String indexName) {

@@ -1,6 +1,7 @@
 package dev.tidemark.tools.export;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
 import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
@@ -39,6 +40,7 @@ public final class ExportTarget {
     private final List<String> conflicts = new ArrayList<>();
 
     private List<ServedIndex> homeIndexes;
+    private Map<Long, ChangePositions> homeChangesByIndexId = Map.of();
     private boolean createdIndex;
 
     /** Fails, without a change, if the export does not continue the history that home has. */
@@ -145,8 +147,7 @@ public final class ExportTarget {
                         "index [" + earliest.indexName() + "] has writes of the recovered home, above seq_no "
                                 + sharedSeqNo + ", the first to [" + earliest.id()
                                 + "], but the export replaces it; " + manualChange
-                                + ", load again, and repeat the writes that clients have made to it. The rows of its own export"
-                                + " also count if home has changed its leader since their load");
+                                + ", load again, and repeat the writes that clients have made to it");
             }
             if (response.status() != 409 || attempt == MAX_REPLACEMENT_ATTEMPTS) {
                 response.requireJson();
@@ -178,7 +179,7 @@ public final class ExportTarget {
     }
 
     /** A setting that did not change after the backup keeps the value that home has, which may be newer. */
-    private void updateSettings(ServedIndex existing, boolean repeatsLoad) throws IOException {
+    private void updateSettings(ServedIndex existing) throws IOException {
         ServedIndex original = hasBase() ? header.baseIndex() : null;
         ObjectNode changes = Json.MAPPER.createObjectNode();
         for (String name : DYNAMIC_SETTINGS) {
@@ -188,7 +189,11 @@ public final class ExportTarget {
             if (value.equals(homeValue) || value.equals(baseValue)) {
                 continue;
             }
-            if (homeValue.equals(baseValue) && !repeatsLoad) {
+            if (homeValue.equals(baseValue)
+                    && homeChangesByIndexId
+                                    .getOrDefault(existing.id(), ChangePositions.NONE)
+                                    .getSettingSeqNo(name)
+                            <= sharedSeqNo) {
                 changes.set(name, value.isMissingNode() ? changes.nullNode() : value);
             } else {
                 conflicts.add("had another value of the setting [" + name + "]");
@@ -202,26 +207,22 @@ public final class ExportTarget {
 
     /**
      * Changes the settings and moves the aliases, now that the index has its documents. Fails if its layout is not the exported one,
-     * or if a setting or an alias may have changed since the recovery.
-     *
-     * @param changedRowCount the rows that this load has written
-     * @param unchangedRowCount the rows that home had already
+     * or if a setting or an alias differs and may have changed since the recovery.
      */
-    public void finishIndex(long changedRowCount, long unchangedRowCount) throws IOException {
-        homeIndexes = fetchCurrentHistory().indexes();
+    public void finishIndex() throws IOException {
+        RegionHistory region = fetchCurrentHistory();
+        homeIndexes = region.indexes();
+        homeChangesByIndexId = region.changesByIndexId();
         ServedIndex existing = findHomeIndex()
                 .orElseThrow(() -> new IOException("index [" + exported.name() + "] was deleted during this load"));
-        // After an earlier load, the backup's value at home may be the result of a later change.
-        boolean repeatsLoad =
-                !createdIndex && changedRowCount == 0 && (unchangedRowCount > 0 || existing.id() > sharedSeqNo);
         if (!createdIndex) {
-            updateSettings(existing, repeatsLoad);
+            updateSettings(existing);
             if (!describeLayout(existing).equals(describeLayout(exported))) {
                 conflicts.add("had another layout, which needs a rebuild");
             }
         }
-        removeAliases(existing, repeatsLoad);
-        addAliases(existing, repeatsLoad);
+        removeAliases(existing);
+        addAliases(existing);
         if (!conflicts.isEmpty()) {
             throw new IOException("the rows are loaded, but in the exported region index [" + exported.name() + "] "
                     + String.join(", and ", conflicts)
@@ -239,13 +240,17 @@ public final class ExportTarget {
                 : header.baseIndex().aliases();
     }
 
-    private void removeAliases(ServedIndex existing, boolean repeatsLoad) throws IOException {
+    private boolean isAliasChangedAtHome(String alias) {
+        return homeChangesByIndexId.values().stream().anyMatch(changes -> changes.getAliasSeqNo(alias) > sharedSeqNo);
+    }
+
+    private void removeAliases(ServedIndex existing) throws IOException {
         ArrayNode actions = Json.MAPPER.createArrayNode();
         for (String alias : hasBase() ? listBaseAliases() : existing.aliases()) {
             if (!existing.aliases().contains(alias) || header.regionAliases().contains(alias)) {
                 continue;
             }
-            if (repeatsLoad || !hasBase()) {
+            if (isAliasChangedAtHome(alias) || !hasBase()) {
                 conflicts.add("lacked the alias [" + alias + "]");
             } else {
                 addAliasAction(actions, "remove", existing, alias);
@@ -257,7 +262,7 @@ public final class ExportTarget {
         }
     }
 
-    private void addAliases(ServedIndex existing, boolean repeatsLoad) throws IOException {
+    private void addAliases(ServedIndex existing) throws IOException {
         ArrayNode actions = Json.MAPPER.createArrayNode();
         Set<ServedIndex> previousHolders = new LinkedHashSet<>();
         for (String alias : exported.aliases()) {
@@ -273,7 +278,7 @@ public final class ExportTarget {
                             || holder.name()
                                     .equals(header.baseIndexNamesByAlias().get(alias))
                     : holder == null && createdIndex;
-            if (repeatsLoad || !hasBaseHolder) {
+            if (isAliasChangedAtHome(alias) || !hasBaseHolder) {
                 conflicts.add("had the alias [" + alias + "]");
                 continue;
             }

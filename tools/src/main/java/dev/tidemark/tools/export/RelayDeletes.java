@@ -40,7 +40,12 @@ final class RelayDeletes {
             DeletePage page = fetchPage(relay, region.watermark(), false);
             if (page != null && page.headSeqNo() > end.watermark()) {
                 end = new RegionHistory(
-                        page.headSeqNo(), page.epochs(), region.homeEpochs(), region.relays(), region.indexes());
+                        page.headSeqNo(),
+                        page.epochs(),
+                        region.homeEpochs(),
+                        region.relays(),
+                        region.indexes(),
+                        region.changesByIndexId());
             }
         }
         return end;

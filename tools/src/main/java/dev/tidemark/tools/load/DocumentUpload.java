@@ -53,9 +53,8 @@ public final class DocumentUpload {
         OVERWRITE
     }
 
-    /** {@code replacedCount} of the saved rows replaced a document or an earlier row with the same id, and {@code unchangedCount} were already stored. */
-    public record Totals(
-            long savedCount, long replacedCount, long unchangedCount, long outdatedCount, long rejectedCount) {}
+    /** {@code replacedCount} of the saved rows replaced a document or an earlier row with the same id. */
+    public record Totals(long savedCount, long replacedCount, long outdatedCount, long rejectedCount) {}
 
     /** An empty {@code source} deletes the document. */
     private record Item(
@@ -99,7 +98,6 @@ public final class DocumentUpload {
             Stream.generate(Lane::new).limit(LANE_COUNT).toList();
     private final LongAdder savedCount = new LongAdder();
     private final LongAdder replacedCount = new LongAdder();
-    private final LongAdder unchangedCount = new LongAdder();
     private final LongAdder outdatedCount = new LongAdder();
     private final LongAdder rejectedCount = new LongAdder();
 
@@ -136,8 +134,7 @@ public final class DocumentUpload {
     }
 
     public Totals getTotals() {
-        return new Totals(
-                savedCount.sum(), replacedCount.sum(), unchangedCount.sum(), outdatedCount.sum(), rejectedCount.sum());
+        return new Totals(savedCount.sum(), replacedCount.sum(), outdatedCount.sum(), rejectedCount.sum());
     }
 
     private void distributeDocuments(DocumentReader reader) throws IOException, InterruptedException {
@@ -244,7 +241,6 @@ public final class DocumentUpload {
         // A no-op has status 200 and no position: the document already equals the row.
         if (result.isSaved() || result.status() == 200) {
             savedCount.increment();
-            unchangedCount.add(result.isSaved() ? 0 : 1);
             replacedCount.add(result.status() == 200 && !maybeRepeated ? 1 : 0);
         } else if (result.status() == 409 && maxReplacedSeqNo != null) {
             rejectRow(new Row.Rejected(

@@ -1,0 +1,57 @@
+package dev.tidemark.core.catalog;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The positions at which the parts of an index last changed. They keep the load of an export from undoing a newer change. Release
+ * 0.2.0 drops them.
+ *
+ * @param seqNosByAlias the last addition or removal of each alias
+ * @param evictedAliasSeqNo an upper bound for every alias that {@code seqNosByAlias} lacks
+ * @param writeSeqNoBound every write after this position is a row of an export; 0 if no such position is known
+ */
+public record ChangePositions(
+        Map<String, Long> seqNosByAlias,
+        long evictedAliasSeqNo,
+        Map<String, Long> seqNosBySetting,
+        long writeSeqNoBound) {
+    public static final ChangePositions NONE = new ChangePositions(Map.of(), 0, Map.of(), 0);
+
+    private static final int MAX_ALIAS_COUNT = 128;
+
+    public long getAliasSeqNo(String alias) {
+        return seqNosByAlias.getOrDefault(alias, evictedAliasSeqNo);
+    }
+
+    public long getSettingSeqNo(String setting) {
+        return seqNosBySetting.getOrDefault(setting, 0L);
+    }
+
+    public ChangePositions recordAliases(Collection<String> aliases, long seqNo) {
+        Map<String, Long> seqNos = putSeqNos(seqNosByAlias, aliases, seqNo);
+        long evictedSeqNo = evictedAliasSeqNo;
+        while (seqNos.size() > MAX_ALIAS_COUNT) {
+            evictedSeqNo = Collections.min(seqNos.values());
+            seqNos.values().remove(evictedSeqNo);
+        }
+        return new ChangePositions(seqNos, evictedSeqNo, seqNosBySetting, writeSeqNoBound);
+    }
+
+    public ChangePositions recordSettings(Collection<String> settings, long seqNo) {
+        return new ChangePositions(
+                seqNosByAlias, evictedAliasSeqNo, putSeqNos(seqNosBySetting, settings, seqNo), writeSeqNoBound);
+    }
+
+    public ChangePositions withWriteSeqNoBound(long seqNo) {
+        return new ChangePositions(seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, seqNo);
+    }
+
+    private static Map<String, Long> putSeqNos(Map<String, Long> original, Collection<String> names, long seqNo) {
+        Map<String, Long> seqNos = new TreeMap<>(original);
+        names.forEach(name -> seqNos.put(name, seqNo));
+        return seqNos;
+    }
+}
