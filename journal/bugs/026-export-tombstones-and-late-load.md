@@ -55,11 +55,25 @@ that it follows this history (`LostHistoryGuard`). One catalog's batch covers th
 **Tests.** `LostHistoryGuardTest`, `operator_min_watermark_met_by_lost_history.py` and `operator_min_watermark_after_rollback.py`.
 
 **Cost.** `_seq_no` can jump to about 1.8e15 without any loss, as after a restart of all log nodes under writes. Such positions take a few more bytes; not measured.
-A region whose lost history has that jump, and that is cut off during a re-seed before any write, needs a second re-seed.
 
 **Rejected.** Starting every cluster at the clock: programs use a large constant as a position that is never reached. Skipping at every election: replicas
 choose between a copy and a replay by the distance of positions. Asking home at each read would end reads during a cut.
 
-**What remains.** A restore or a re-seed adds 10^12 positions, which is 12 days of that clock. If home is lost again that soon after a jump, or its clock is set back,
-the lost history is ahead (`--ahead-of-clock`, expected to fail). A smaller skip above the clock's range would close the first case, and was not tried. Without a clock, an
-empty home has no way to exceed an unknown position.
+## The lost history was ahead of the clock
+
+**How it showed.** The same 404, if home was lost again after a re-seed (`operator_min_watermark_met_by_lost_history.py --ahead-of-clock`).
+
+**Cause.** A restore or a re-seed added 10^12 positions, which is 12 days of that clock.
+
+**Fix.** No position passes the clock. A re-seed, and the first leader after a restore, continue at it. `restore` cannot read a clock, because every node must get the same state,
+so it skips only one position of a backup that already follows the clock. Relays know such a restore by two consecutive epochs with one id. An earlier backup is restored exactly as by 0.2.0.
+
+**Tests.** `BackupTest.skipsNoPositionsBeyondTheClock`, `LostHistoryGuardTest.continuesAtTheClockInTheFirstTermAfterARestore`, `ReseedPlannerTest`, `BackupIT`; that script with `--ahead-of-clock`
+and `--restore`. The simulation's leaders now have this clock in the runs that start at position 1. `CutoverIT` and `RebuildIT` start above 2^52, where no jump can skip the boundary that they cross.
+
+**Cost.** Every restore and re-seed now leads to positions of about 1.8e15. The step from an earlier such position is the time since then, no longer 10^12.
+
+**Rejected.** A smaller fixed skip, as first planned: relays knew a restore by the length of its epoch, and an ordinary epoch can have any small length.
+
+**Limit.** If the clock is set back behind the lost history, an empty home and a cut-off region still give the 404 (`--clock-set-back`). To that home, the run equals the first start of a cluster with one
+region down, in which it must accept writes, and it has no input that bounds the lost positions. To the region, it equals an ordinary cut.

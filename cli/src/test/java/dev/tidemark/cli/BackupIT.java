@@ -154,7 +154,7 @@ class BackupIT {
         checkMismatch(REMOTE, "books", lost);
         cluster.execute(HOME, "PUT", "/books", "{}");
         Map<String, Long> expected = new TreeMap<>();
-        assertThat(putDocument(expected, "books", "new")).isLessThan(lost.watermark());
+        assertThat(putDocument(expected, "books", "new")).isGreaterThan(lost.watermark());
         checkRefusedFreshness("books");
         checkMismatch(REMOTE, "books", lost);
 

@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Kills nodes before, during and after cutovers. Two indexes are rebuilt together: one changes continuously, and the
- * other has documents that only a complete generation holds. The run crosses {@code seq_no} 2^32.
+ * other has documents that only a complete generation holds. The run crosses a multiple of 2^32 in {@code seq_no}.
  */
 class CutoverIT {
     private static final String REMOTE = "us-west";
@@ -29,7 +29,10 @@ class CutoverIT {
     /** 21 rounds combine every node with every delay. A round takes about a minute on two cores. */
     private static final int ROUND_COUNT = Integer.getInteger("tidemark.cutover.rounds", 4);
 
-    private static final long FIRST_SEQ_NO = (1L << 32) - 1500;
+    /** Above every position that a leader takes from the wall clock, so that no jump of positions skips it. */
+    private static final long BOUNDARY_SEQ_NO = (1L << 52) + (1L << 32);
+
+    private static final long FIRST_SEQ_NO = BOUNDARY_SEQ_NO - 1500;
 
     @Test
     void oneCompleteGenerationAlwaysServesAndNoRegionReverts() throws Exception {
@@ -42,7 +45,7 @@ class CutoverIT {
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
             ModelIndex stable = new ModelIndex(cluster, "stable");
             stable.verifyRegions();
-            assertThat(cluster.fetchWatermark("stable")).isLessThan(1L << 32);
+            assertThat(cluster.fetchWatermark("stable")).isLessThan(BOUNDARY_SEQ_NO);
             Future<?> reader = executor.submit(() -> readUntilStopped(cluster, stable, stopped));
             try (CheckedLoad load = new CheckedLoad(cluster, "changing", HOME)) {
                 for (int round = 0; round < ROUND_COUNT && !reader.isDone(); round++) {
@@ -55,7 +58,7 @@ class CutoverIT {
             }
             reader.get();
             stable.verifyRegions();
-            assertThat(cluster.fetchWatermark("stable")).isGreaterThan(1L << 32);
+            assertThat(cluster.fetchWatermark("stable")).isGreaterThan(BOUNDARY_SEQ_NO);
             for (String index : INDEXES) {
                 cluster.verifyReplicas(index);
             }

@@ -15,9 +15,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Rebuilds while documents change. Tiny chunks make each backfill last many round trips. The first index is loaded
- * below {@code seq_no} 2^31, and the later writes cross it.
+ * below 2^31 in the low bits of {@code seq_no}, and the later writes cross it.
  */
 class RebuildIT {
+    /** Above every position that a leader takes from the wall clock, so that no jump of positions skips the boundary. */
+    private static final long BASE_SEQ_NO = 1L << 52;
+
     private static final String REMOTE = "us-west";
 
     private static TestCluster cluster;
@@ -29,7 +32,7 @@ class RebuildIT {
                 LocalClusterSpec.builder()
                         .regionCount(2)
                         .indexNodeCount(4)
-                        .setting("log.first_seq_no", Long.toString((1L << 31) - 1050))
+                        .setting("log.first_seq_no", Long.toString(BASE_SEQ_NO + (1L << 31) - 1050))
                         .setting("backfill.chunk_bytes", "400b")
                         .setting("backfill.window_chunks", "2")
                         .setting("index.commit_interval", "500ms"));

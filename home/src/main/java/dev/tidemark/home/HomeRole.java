@@ -178,9 +178,8 @@ public final class HomeRole implements AutoCloseable {
                             stateMachine.getReceipts(),
                             context.metrics(),
                             deferredCheckWorkers,
-                            stateMachine.hasAppliedLiveWrite()
-                                    ? () -> 0
-                                    : () -> LostHistoryGuard.computeUnusedSeqNo(Instant.now())),
+                            () -> LostHistoryGuard.computeUnusedSeqNo(Instant.now()),
+                            !stateMachine.hasAppliedLiveWrite()),
                     applied);
         }
 

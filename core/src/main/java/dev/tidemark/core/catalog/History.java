@@ -14,11 +14,19 @@ import java.util.stream.Stream;
 public record History(List<Epoch> epochs, long reseedSeqNo) {
     public static final History EMPTY = new History(List.of());
 
-    /** The positions that a restore or a re-seed leaves unused: those of a year at 30,000 records per second. */
+    /** The positions that a restore or a re-seed leaves unused without a clock: those of a year at 30,000 records per second. */
     public static final long SKIPPED_SEQ_NO_COUNT = 1_000_000_000_000L;
 
     public History(List<Epoch> epochs) {
         this(epochs, 0);
+    }
+
+    /**
+     * Returns a position above {@code knownSeqNo} and above any lost history. No history passes {@code clockSeqNo} unless a clock is
+     * wrong, so that even an empty home can exceed them all.
+     */
+    public static long computeUnusedSeqNo(long knownSeqNo, long clockSeqNo) {
+        return clockSeqNo > knownSeqNo ? clockSeqNo : knownSeqNo + SKIPPED_SEQ_NO_COUNT;
     }
 
     /** The records of one leader, starting with the catalog record at {@code firstSeqNo}. */
@@ -52,18 +60,27 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
     }
 
     /**
-     * Returns the first position that the latest restore has skipped, or 0 if there is none. The epoch of a restore ends with
-     * one tick after the skipped positions. This history must be known through {@code seqNo}.
+     * Returns the first position that the latest restore has skipped, or 0 if there is none. A restore leaves either an
+     * epoch of {@link #SKIPPED_SEQ_NO_COUNT} positions and a tick, or an epoch of one position whose successor has the same id. This history
+     * must be known through {@code seqNo}.
      */
     public long findRestoreSeqNo(long seqNo) {
         long lastSeqNo = seqNo;
+        Epoch successor = null;
         for (Epoch epoch : epochs.reversed()) {
-            if (lastSeqNo - epoch.firstSeqNo() == SKIPPED_SEQ_NO_COUNT) {
+            if (lastSeqNo - epoch.firstSeqNo() == SKIPPED_SEQ_NO_COUNT
+                    || new Epoch(epoch.id(), epoch.firstSeqNo() + 1).equals(successor)) {
                 return epoch.firstSeqNo();
             }
             lastSeqNo = epoch.firstSeqNo() - 1;
+            successor = epoch;
         }
         return 0;
+    }
+
+    /** Returns whether no leader has followed the latest restore. This history must end at {@code seqNo}. */
+    public boolean endsWithRestore(long seqNo) {
+        return !epochs.isEmpty() && epochs.contains(new Epoch(getLastEpochId(), findRestoreSeqNo(seqNo)));
     }
 
     public History appendEpoch(long id, long firstSeqNo) {

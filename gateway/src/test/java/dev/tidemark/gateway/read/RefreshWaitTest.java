@@ -48,6 +48,18 @@ class RefreshWaitTest {
         assertThat(result).isCompleted();
     }
 
+    @Test
+    void isNotMetByThePositionOfAnotherHistory() {
+        RegionWaiter waiter = new RegionWaiter(region.getReader(), region.network.getProcess("client"));
+        CompletableFuture<ReadPoint> own =
+                waiter.awaitWatermark(2, SimulatedReadRegion.EPOCH_ID, Duration.ofSeconds(2));
+        CompletableFuture<ReadPoint> other =
+                waiter.awaitWatermark(2, SimulatedReadRegion.EPOCH_ID + 1, Duration.ofSeconds(2));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(own).isCompleted();
+        assertThat(other).isCompletedExceptionally();
+    }
+
     private CompletableFuture<ReadPoint> awaitSearchable(String indexName) {
         return new RegionWaiter(region.getReader(), region.network.getProcess("client"))
                 .awaitSearchable(indexName, 2, SimulatedReadRegion.EPOCH_ID, Duration.ofSeconds(2));

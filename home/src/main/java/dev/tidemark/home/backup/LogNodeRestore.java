@@ -28,6 +28,9 @@ import org.apache.lucene.util.IOUtils;
  * @param replacesTopology whether the nodes of {@code config} replace those of the backup
  */
 public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replacesTopology) {
+    /** The wall clock's microseconds in 2001. A log gets this far only by continuing at that clock. */
+    private static final long MIN_CLOCK_SEQ_NO = 1_000_000_000_000_000L;
+
     /** Creates {@code directory} for {@link HomeRole#start}, and returns the position after which the log continues. */
     public long writeDirectory(NodeSpec node, Path directory) throws IOException {
         Path checkpoint = directory.resolve("checkpoint");
@@ -60,18 +63,27 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
         List<String> replacedNodes = replacesTopology
                 ? config.topology().nodes().stream().map(NodeSpec::name).toList()
                 : List.of();
-        return UUID.nameUUIDFromBytes((backup.manifest().id() + " " + replacedNodes).getBytes(StandardCharsets.UTF_8));
+        // Release 0.2.0 restores such a backup to another state, so it must get another group.
+        String suffix = followsClock() ? " clock" : "";
+        return UUID.nameUUIDFromBytes(
+                (backup.manifest().id() + " " + replacedNodes + suffix).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private boolean followsClock() {
+        return backup.manifest().seqNo() >= MIN_CLOCK_SEQ_NO;
     }
 
     /**
      * Opens an epoch directly after the backup, so that every region that holds a later record has a conflicting
-     * history, and leaves its positions unused, so that no {@code seqNo} of the lost records is assigned again.
+     * history. The first leader then continues above the lost records. Positions that follow the wall clock must not pass it, so
+     * they get the shorter of the two forms in {@link History#findRestoreSeqNo}.
      */
     private AppliedState advanceState(AppliedState saved, long epochId) {
-        long seqNo = saved.seqNo() + History.SKIPPED_SEQ_NO_COUNT;
+        long seqNo = saved.seqNo() + (followsClock() ? 2 : History.SKIPPED_SEQ_NO_COUNT);
+        History history = saved.catalog().history().appendEpoch(epochId, saved.seqNo() + 1);
         Catalog catalog = new Catalog(
                 seqNo,
-                saved.catalog().history().appendEpoch(epochId, saved.seqNo() + 1),
+                followsClock() ? history.appendEpoch(epochId, seqNo) : history,
                 replacesTopology ? config.topology() : saved.catalog().topology(),
                 saved.catalog().indexes(),
                 saved.catalog().settings());

@@ -51,6 +51,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +65,7 @@ final class Leader {
 
     private final Duration probeBarrierInterval;
     private final long epochId;
+    private final LongSupplier clockSeqNo;
     private final Proposer proposer;
     private final FlowControl flowControl;
     private final Sequencer sequencer;
@@ -83,12 +85,13 @@ final class Leader {
         probeBarrierInterval = Duration.ofNanos(2 * term.loop().scaleTimeout(PROBE_BARRIER_INTERVAL.toNanos()))
                 .minus(PROBE_BARRIER_INTERVAL);
         epochId = term.epochId();
+        clockSeqNo = term.clockSeqNo();
         proposer = new Proposer(term, applied, this::stopLeading);
         regions = new RegionMonitor(term.loop());
         flowControl = new FlowControl(term.loop(), timeline, term.settings(), regions.getReportTimeout());
         sequencer = new Sequencer(term, proposer, store, flowControl);
         deduplicator = new WriteDeduplicator(term, proposer, sequencer);
-        lostHistoryGuard = new LostHistoryGuard(proposer, regions, term.unusedSeqNo());
+        lostHistoryGuard = new LostHistoryGuard(proposer, regions, term.mayHaveLostHistory() ? clockSeqNo : () -> 0);
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
         membership = new MembershipMonitor(term, regions);
         catalogService = new CatalogService(term, proposer, regions::isReachable);
@@ -175,7 +178,9 @@ final class Leader {
             case UpdateAliasesRequest(var actions) ->
                 completedFuture(editor -> AliasEditor.applyActions(editor.catalog(), editor.seqNo(), actions));
             case ReseedRequest _ ->
-                completedFuture(editor -> new ReseedPlanner(regions.listRecentStatuses(), epochId).planCatalog(editor));
+                completedFuture(
+                        editor -> new ReseedPlanner(regions.listRecentStatuses(), epochId, clockSeqNo.getAsLong())
+                                .planCatalog(editor));
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
             case DrainNodeRequest(String node, boolean draining) ->

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * @param statuses the recent reports of the relays
  */
-record ReseedPlanner(List<RegionStatus> statuses, long epochId) {
+record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo) {
     Catalog planCatalog(CatalogEditor editor) {
         // A report may predate the latest re-seed, which already covers every relay below it.
         long reseedSeqNo = editor.catalog().history().reseedSeqNo();
@@ -29,11 +29,11 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId) {
             throw new ApiException(
                     409, "reseed_conflict_exception", "no reachable region waits with another history than home's");
         }
-        long seqNo = History.SKIPPED_SEQ_NO_COUNT
-                + statuses.stream()
-                        .mapToLong(status -> Math.max(
-                                status.link().receivedSeqNo(), status.point().seqNo()))
-                        .reduce(editor.seqNo(), Math::max);
+        long knownSeqNo = statuses.stream()
+                .mapToLong(status ->
+                        Math.max(status.link().receivedSeqNo(), status.point().seqNo()))
+                .reduce(editor.seqNo(), Math::max);
+        long seqNo = History.computeUnusedSeqNo(knownSeqNo, clockSeqNo);
         int highestGeneration =
                 statuses.stream().flatMap(ReseedPlanner::streamGenerations).reduce(0, Math::max);
         Catalog current = editor.catalog();

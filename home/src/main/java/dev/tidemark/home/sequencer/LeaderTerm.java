@@ -15,8 +15,8 @@ import java.util.function.LongSupplier;
  * @param loop the serial step; it owns all mutable state of the term
  * @param workers run {@code workerCount} CPU-bound or blocking tasks in parallel
  * @param deferredCheckWorkers run the checks of documents and definitions that can take seconds
- * @param unusedSeqNo supplies a position above those of any history that home may have lost, or 0 if an earlier term has
- *     already written since this node started
+ * @param clockSeqNo supplies the wall clock as a position, which is above those of any history that home may have lost
+ * @param mayHaveLostHistory false if an earlier term has already written since this node started
  */
 public record LeaderTerm(
         ReplicatedLog log,
@@ -30,7 +30,8 @@ public record LeaderTerm(
         CommittedReceipts receipts,
         MeterRegistry metrics,
         Executor deferredCheckWorkers,
-        LongSupplier unusedSeqNo) {
+        LongSupplier clockSeqNo,
+        boolean mayHaveLostHistory) {
     /** For a term whose {@code workers} also run the deferred checks. */
     public LeaderTerm(
             ReplicatedLog log,
@@ -55,7 +56,8 @@ public record LeaderTerm(
                 receipts,
                 metrics,
                 workers,
-                () -> 0);
+                () -> 0,
+                false);
     }
 
     Timer createStageTimer(String stage) {

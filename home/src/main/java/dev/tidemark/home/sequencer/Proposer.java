@@ -1,10 +1,10 @@
 package dev.tidemark.home.sequencer;
 
-import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
@@ -126,6 +126,9 @@ public final class Proposer {
         open = new Proposal(applied.seqNo() + 1);
         nextSeqNo = applied.seqNo() == 0 ? term.settings().get(HomeSettings.FIRST_SEQ_NO) : open.firstSeqNo;
         History history = catalog.history().appendEpoch(term.epochId(), nextSeqNo);
+        if (catalog.history().endsWithRestore(applied.seqNo())) {
+            nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
+        }
         epochCommitted = proposeCatalog(
                 new Catalog(nextSeqNo, history, catalog.topology(), catalog.indexes(), catalog.settings()), null);
     }
@@ -149,27 +152,31 @@ public final class Proposer {
     }
 
     /**
- * Must precede each document record. The catalog passes {@link #getWriteSeqNoBound} on to later leaders, from the first row of an
- * export until the next other write. That takes at most three catalogs for an index in a term.
- */
-void prepareWrite(long indexId, boolean restoresLostWrite) {
-if (!lastWriteSeqNosByIndexId.containsKey(indexId)) {
-IndexMetadata index = catalog.findIndex(indexId).orElseThrow();
-long seqNoBound = restoresLostWrite ? getWriteSeqNoBound(index) : 0;
-if (seqNoBound != index.changes().writeSeqNoBound()) {
-var _ = proposeCatalog(catalog.replaceIndex(index.withChanges(index.changes().withWriteSeqNoBound(seqNoBound)), nextSeqNo), null);
-}
-}
-if (!restoresLostWrite) {
-lastWriteSeqNosByIndexId.put(indexId, nextSeqNo);
-}
-}
+     * Must precede each document record. The catalog passes {@link #getWriteSeqNoBound} on to later leaders, from the first row of an
+     * export until the next other write. That takes at most three catalogs for an index in a term.
+     */
+    void prepareWrite(long indexId, boolean restoresLostWrite) {
+        if (!lastWriteSeqNosByIndexId.containsKey(indexId)) {
+            IndexMetadata index = catalog.findIndex(indexId).orElseThrow();
+            long seqNoBound = restoresLostWrite ? getWriteSeqNoBound(index) : 0;
+            if (seqNoBound != index.changes().writeSeqNoBound()) {
+                var _ = proposeCatalog(
+                        catalog.replaceIndex(
+                                index.withChanges(index.changes().withWriteSeqNoBound(seqNoBound)), nextSeqNo),
+                        null);
+            }
+        }
+        if (!restoresLostWrite) {
+            lastWriteSeqNosByIndexId.put(indexId, nextSeqNo);
+        }
+    }
 
-/** Returns a position after which the index was neither created nor written, except to restore a lost write. Proposed records count. */
-public long getWriteSeqNoBound(IndexMetadata index) {
-long storedSeqNo = index.changes().writeSeqNoBound();
-return lastWriteSeqNosByIndexId.getOrDefault(index.id(), storedSeqNo > 0 ? storedSeqNo : Math.max(index.id(), inheritedSeqNo));
-}
+    /** Returns a position after which the index was neither created nor written, except to restore a lost write. Proposed records count. */
+    public long getWriteSeqNoBound(IndexMetadata index) {
+        long storedSeqNo = index.changes().writeSeqNoBound();
+        return lastWriteSeqNosByIndexId.getOrDefault(
+                index.id(), storedSeqNo > 0 ? storedSeqNo : Math.max(index.id(), inheritedSeqNo));
+    }
 
     /** Reads the leader's clock. A sender may learn the timestamp only after {@link #awaitEpochCommit}. */
     public LeaderTimestamp createTimestamp() {

@@ -39,6 +39,8 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackupTest {
     @TempDir
@@ -74,18 +76,23 @@ class BackupTest {
 
     @BeforeEach
     void createCheckpoint() throws IOException {
-        checkpoint = directory.resolve("checkpoint");
         backups = Files.createDirectory(directory.resolve("backups"));
         target = backups.resolve("monday");
+        writeCheckpoint(6);
+    }
+
+    private void writeCheckpoint(long seqNo) throws IOException {
+        checkpoint = directory.resolve("checkpoint-" + seqNo);
         Catalog empty =
                 new Catalog(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
         Catalog catalog = new CatalogEditor(empty, 3, Map.of())
                 .createIndex("items", Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS));
-        Tick tick = new Tick(6, 3, 3);
-        Batch batch = Batch.encodeRecords(List.of(new DocumentRecord.Put(5, 3, "id", 1, "{}".getBytes(UTF_8)), tick));
-        try (DocumentStore store = openStore(directory.resolve("store"))) {
+        Tick tick = new Tick(seqNo, 3, 3);
+        Batch batch =
+                Batch.encodeRecords(List.of(new DocumentRecord.Put(seqNo - 1, 3, "id", 1, "{}".getBytes(UTF_8)), tick));
+        try (DocumentStore store = openStore(directory.resolve("store-" + seqNo))) {
             store.writeUpdates(
-                    List.of(new StoreUpdate(new AppliedState(new LogPosition(4, 9), 6, tick, catalog), batch)));
+                    List.of(new StoreUpdate(new AppliedState(new LogPosition(4, 9), seqNo, tick, catalog), batch)));
             store.createCheckpoint(checkpoint);
         }
     }
@@ -177,6 +184,20 @@ class BackupTest {
             assertThat(catalog.topology()).isEqualTo(other);
             assertThat(catalog.getIndex("items").getActiveGeneration("ap").listReplicaNodes("ap", 0))
                     .containsExactly("ap-1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 1000000000011", "1800000000000000, 1800000000000003"})
+    void skipsNoPositionsBeyondTheClock(long backupSeqNo, long expectedSeqNo) throws IOException {
+        writeCheckpoint(backupSeqNo);
+        Backup backup = Backup.createBackup(new DirectoryReader(), target);
+        try (DocumentStore store =
+                openStore(restoreNode(backup, TestTopology.TOPOLOGY, false).resolve("store"))) {
+            assertThat(store.getState().seqNo()).isEqualTo(expectedSeqNo);
+            History history = store.getState().catalog().history();
+            assertThat(history.findRestoreSeqNo(expectedSeqNo)).isEqualTo(backupSeqNo + 1);
+            assertThat(history.endsWithRestore(expectedSeqNo)).isTrue();
         }
     }
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.store.AppliedState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +42,31 @@ class LostHistoryGuardTest {
         assertThat(writeDocument() > CLOCK_SEQ_NO).isEqualTo(!lastRegionState.equals("following"));
         home.unusedSeqNo = 2 * CLOCK_SEQ_NO;
         assertThat(writeDocument()).isLessThan(CLOCK_SEQ_NO + 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesAtTheClockInTheFirstTermAfterARestore(boolean skipsPositions) {
+        home.unusedSeqNo = CLOCK_SEQ_NO;
+        home.createIndex("listings", "{}");
+        AppliedState saved = home.getApplied();
+        long seqNo = saved.seqNo() + (skipsPositions ? History.SKIPPED_SEQ_NO_COUNT : 2);
+        History history = saved.catalog().history().appendEpoch(7, saved.seqNo() + 1);
+        Catalog catalog = new Catalog(
+                seqNo,
+                skipsPositions ? history : history.appendEpoch(7, seqNo),
+                saved.catalog().topology(),
+                List.of(),
+                saved.catalog().settings());
+        home.restoreState(new AppliedState(
+                saved.position(), seqNo + 1, new Tick(seqNo + 1, saved.tick().number() + 1, seqNo), catalog));
+        assertThat(home.createIndex("first", "{}").catalog().seqNo()).isEqualTo(CLOCK_SEQ_NO + 2);
+
+        home.unusedSeqNo = 2 * CLOCK_SEQ_NO;
+        home.changeLeader();
+        Catalog latest = home.createIndex("second", "{}").catalog();
+        assertThat(latest.seqNo()).isEqualTo(CLOCK_SEQ_NO + 6);
+        assertThat(latest.history().findRestoreSeqNo(latest.seqNo())).isEqualTo(saved.seqNo() + 1);
     }
 
     @Test

@@ -14,11 +14,13 @@ import dev.tidemark.home.catalog.CatalogEditor;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReseedPlannerTest {
-    @Test
-    void renewsEachVotingSetAboveAnyThatARegionHasSeen() {
+    @ParameterizedTest
+    @CsvSource({"5000, 5000", "900, 1000000000900"})
+    void renewsEachVotingSetAboveAnyThatARegionHasSeen(long clockSeqNo, long expectedSeqNo) {
         Topology topology = new Topology(
                 "eu",
                 Stream.of("eu-1", "eu-2", "eu-3")
@@ -27,9 +29,10 @@ class ReseedPlannerTest {
         LinkStatus link = new LinkStatus(null, null, List.of(), 900, 0, 0, 0, true);
         RegionStatus status = new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
 
-        Catalog reseeded = new ReseedPlanner(List.of(status), 1)
+        Catalog reseeded = new ReseedPlanner(List.of(status), 1, clockSeqNo)
                 .planCatalog(new CatalogEditor(Catalog.createEmpty(topology), 10, Map.of()));
 
+        assertThat(reseeded.seqNo()).isEqualTo(expectedSeqNo);
         VotingSet renewed = reseeded.topology().getVotingSet("eu");
         assertThat(renewed.version()).isGreaterThan(link.receivedSeqNo());
         assertThat(renewed.voters()).isEqualTo(topology.getVotingSet("eu").voters());

@@ -152,6 +152,12 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         startTerm();
     }
 
+    /** Starts a leader after {@code restored}. No entry may be uncommitted. */
+    void restoreState(AppliedState restored) {
+        applied = restored;
+        changeLeader();
+    }
+
     private void startTerm() {
         storeBatches(committedBatches.size());
         currentTerm++;
@@ -169,7 +175,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         receipts,
                         context.metrics(),
                         task -> runLater(1, () -> simulation.schedule(deferredCheckDelay.toNanos(), task)),
-                        () -> unusedSeqNo),
+                        () -> unusedSeqNo,
+                        true),
                 applied);
     }
 

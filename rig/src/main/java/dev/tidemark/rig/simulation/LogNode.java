@@ -9,6 +9,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.home.config.HomeSettings;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** The log role of one process: the real channel, sequencer and catalog, on a prefix of the committed history. */
 final class LogNode implements ReplicatedLog, DocumentReader {
@@ -42,19 +44,25 @@ final class LogNode implements ReplicatedLog, DocumentReader {
     /** A node that lacks more entries than this may receive a checkpoint instead. */
     private static final int RETAINED_ENTRY_COUNT = 10;
 
+    /** The wall clock's microseconds when a simulation starts. */
+    private static final long START_CLOCK_SEQ_NO = 1_800_000_000_000_000L;
+
     /** An entry that is not known to be committed. */
     record Append(long term, byte[] payload, CompletableFuture<Long> committed) {}
 
     private final RoleContext context;
     private final Simulation.ProcessLoop process;
+    private final Simulation simulation;
     private final LogGroup group;
     private final CommittedHistory history;
     private final HomeChannel channel;
     private final CommitTimeline timeline;
     private final LeaderService leaderService;
     private final CommittedReceipts receipts = new CommittedReceipts(MAX_RECEIPT_BYTES);
+    private final int startEntryCount;
     private final List<Append> appends = new ArrayList<>();
     private int appliedEntryCount;
+    private boolean appliedLiveWrite;
 
     /** The term that this node believes it leads, or 0. */
     private long leadingTerm;
@@ -62,8 +70,10 @@ final class LogNode implements ReplicatedLog, DocumentReader {
     LogNode(RoleContext context, SimulatedCluster cluster, NodeDisks disks, Executor diskExecutor) {
         this.context = context;
         process = cluster.getNetwork().getProcess(context.node().name());
+        simulation = cluster.getSimulation();
         group = cluster.getLogGroup();
         history = cluster.getHistory();
+        startEntryCount = history.getEntryCount();
         channel = new HomeChannel(context, disks.homeLog, diskExecutor, () -> {});
         timeline = new CommitTimeline(process.getNanoTime());
         leaderService = new LeaderService(context, process, this, timeline, this::findLeader);
@@ -130,7 +140,10 @@ final class LogNode implements ReplicatedLog, DocumentReader {
                         2,
                         new ProposedRecords(),
                         receipts,
-                        context.metrics()),
+                        context.metrics(),
+                        workers,
+                        this::getClockSeqNo,
+                        !appliedLiveWrite),
                 getApplied());
     }
 
@@ -180,6 +193,13 @@ final class LogNode implements ReplicatedLog, DocumentReader {
         return documents.isEmpty() ? DocumentState.ABSENT : DocumentState.ofRecord(documents.getFirst());
     }
 
+    /** A run that starts just below 2^31 has no clock, because a jump would skip that boundary. */
+    private long getClockSeqNo() {
+        return context.settings().get(HomeSettings.FIRST_SEQ_NO) > 1
+                ? 0
+                : START_CLOCK_SEQ_NO + TimeUnit.NANOSECONDS.toMicros(simulation.getNanoTime());
+    }
+
     private void stepDownIfDeposed() {
         if (leadingTerm != 0 && leadingTerm != group.getTerm()) {
             leadingTerm = 0;
@@ -199,6 +219,8 @@ final class LogNode implements ReplicatedLog, DocumentReader {
         }
         while (appliedEntryCount < history.getEntryCount()) {
             LogEntry entry = history.getEntry(appliedEntryCount++);
+            appliedLiveWrite |=
+                    appliedEntryCount > startEntryCount && !entry.batch().hasCatalog();
             receipts.addEntry(entry);
             timeline.addBatch(process.getNanoTime(), entry.batch().lastSeqNo(), entry.cost());
             channel.appendBatch(entry.batch());
