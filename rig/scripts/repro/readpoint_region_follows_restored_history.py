@@ -2,10 +2,16 @@
 
 us-west-2 stops before the backup, us-west-3 loses its disk, and us-west-1 is down when home is restored. Expected: a deleted
 document does not reappear without a re-seed, and the region answers once us-west-1 returns. With --control, us-west-3 keeps its disk.
+With --rollback, all log nodes reboot on old disks instead of being restored.
 """
 
+import shutil
+import sys
+
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
+from history_support import get_witness_directory
 from operator_support import (
+    LOG_NODES,
     create_backup,
     create_index,
     kill_nodes,
@@ -13,8 +19,20 @@ from operator_support import (
     restore_home,
     start_nodes,
     wait_for_green,
+    wait_for_leader,
     write_bulk,
 )
+
+
+def copy_home_disks(cluster: Cluster, source: str, target: str) -> None:
+    """Reboots the log nodes, and meanwhile copies their data between two subdirectories of the cluster."""
+    kill_nodes(cluster, LOG_NODES)
+    for node in LOG_NODES:
+        shutil.rmtree(get_witness_directory(cluster.directory, node))
+        shutil.rmtree(cluster.directory / target / node, ignore_errors=True)
+        shutil.copytree(cluster.directory / source / node, cluster.directory / target / node)
+    start_nodes(cluster, LOG_NODES)
+    wait_for_leader(cluster.get_url())
 
 
 def reproduce() -> list[str]:
@@ -25,7 +43,10 @@ def reproduce() -> list[str]:
         refresh_region(region_url)
         wait_for_green(region_url)
         kill_nodes(cluster, ["us-west-2"])
-        backup_directory = create_backup(cluster)
+        if "--rollback" in sys.argv:
+            copy_home_disks(cluster, "data", "snapshot")
+        else:
+            backup_directory = create_backup(cluster)
         write_bulk(url, "listings", {"sold": None})
         refresh_region(region_url)
 
@@ -33,7 +54,10 @@ def reproduce() -> list[str]:
             return send_request("GET", f"{region_url}/listings/_doc/sold").status
 
         kill_nodes(cluster, ["us-west-1", "us-west-3"])
-        restore_home(cluster, backup_directory)
+        if "--rollback" in sys.argv:
+            copy_home_disks(cluster, "snapshot", "data")
+        else:
+            restore_home(cluster, backup_directory)
         start_nodes(cluster, ["us-west-3"], *([] if IS_CONTROL else ["--wipe"]))
         start_nodes(cluster, ["us-west-2"])
         if wait_until(lambda: get_status() == 200, 45):

@@ -37,8 +37,12 @@ public final class TestHistory {
 
     /** Adds a catalog record that opens a new epoch. */
     public Batch addCatalog(Settings settings) {
+return addCatalog(settings, random.nextLong());
+}
+
+public Batch addCatalog(Settings settings, long epochId) {
         List<History.Epoch> epochs = new ArrayList<>(catalog.history().epochs());
-        epochs.add(new History.Epoch(random.nextLong(), nextSeqNo));
+        epochs.add(new History.Epoch(epochId, nextSeqNo));
         catalog = new Catalog(nextSeqNo++, new History(epochs), catalog.topology(), List.of(), settings);
         return addRecords(List.of(new CatalogRecord(catalog), createTick()));
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.home;
 
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
 import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.core.config.CoreSettings;
@@ -168,8 +169,7 @@ public final class HomeRole implements AutoCloseable {
             leaderService.startTerm(
                     new LeaderTerm(
                             log.join(),
-                            term,
-                            random.nextLong(),
+                            term, createEpochId(applied),
                             context.settings(),
                             sequencerLoop,
                             workers,
@@ -183,7 +183,12 @@ public final class HomeRole implements AutoCloseable {
                     applied);
         }
 
-        @Override
+        private long createEpochId(AppliedState applied) {
+boolean mayFollowRollback = log.join().isPossiblyRolledBack() && !stateMachine.hasAppliedLiveWrite() && !applied.catalog().history().endsWithRestore(applied.seqNo());
+return mayFollowRollback ? History.createRollbackEpochId(random.nextLong()) : random.nextLong();
+}
+
+@Override
         public void onTermEnded() {
             leaderService.endTerm();
         }

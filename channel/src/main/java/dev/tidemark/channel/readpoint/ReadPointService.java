@@ -381,7 +381,7 @@ public final class ReadPointService implements RelayObserver {
         }
         historyMismatch = mismatch;
         homeReseedSeqNo = position.history().reseedSeqNo();
-        homeRestoreSeqNo = position.history().findRestoreSeqNo(position.seqNo());
+        homeRestoreSeqNo = position.history().findPossibleRestoreSeqNo(position.seqNo());
         homeReachable = !mismatch;
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());

@@ -369,13 +369,13 @@ final class ParentSelector {
     }
 
     private boolean awaitsPeersAtRestore(History history, long seqNo, List<Source> livePeers) {
-        long restoreSeqNo = history.findRestoreSeqNo(seqNo);
+        long restoreSeqNo = history.findPossibleRestoreSeqNo(seqNo);
         if (restoreSeqNo <= Math.max(log.getHeadSeqNo(), history.reseedSeqNo())
                 || restoreSeqNo == losslessRestoreSeqNo.getAsLong()
                 || livePeers.stream()
                         .anyMatch(peer -> peer.status()
                                         .history()
-                                        .findRestoreSeqNo(peer.status().getHeadSeqNo())
+                                        .findPossibleRestoreSeqNo(peer.status().getHeadSeqNo())
                                 == restoreSeqNo)) {
             return false;
         }
@@ -386,7 +386,7 @@ final class ParentSelector {
                 .toList();
         if (!missingPeers.isEmpty() && !missingPeers.equals(loggedMissingPeers)) {
             LOG.warn(
-                    "home was restored, and the relays {} may hold later writes; this relay follows home once they answer or the read point is known",
+                    "home was restored or has rebooted, and the relays {} may hold later writes; this relay follows home once they answer or the read point is known",
                     missingPeers);
             loggedMissingPeers = missingPeers;
         }

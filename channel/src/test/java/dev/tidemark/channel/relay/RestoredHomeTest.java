@@ -1,5 +1,7 @@
 package dev.tidemark.channel.relay;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.tidemark.core.catalog.History;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.SimulatedChannel;
@@ -13,8 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoredHomeTest {
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anEmptyAndALaggingRelayWaitForTheThird(boolean hasLaterWrites) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void anEmptyAndALaggingRelayWaitForTheThird(boolean hasLaterWrites, boolean rolledBack) {
         SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
         channel.killNode("eu-1");
         channel.runWrites(Duration.ofSeconds(hasLaterWrites ? 1 : 0));
@@ -24,7 +26,11 @@ class RestoredHomeTest {
         channel.killNode("eu-3");
         channel.wipeDisk("eu-2");
         TestHistory restored = new TestHistory(channel.topology, 8, (1L << 31) - 500);
-        restored.addRestore();
+        if (rolledBack) {
+restored.addCatalog(Settings.DEFAULTS, History.createRollbackEpochId(1));
+} else {
+restored.addRestore();
+}
         restored.addCatalog(Settings.DEFAULTS);
         channel.replaceHistory(restored);
 

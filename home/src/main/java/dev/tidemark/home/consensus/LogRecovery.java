@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * <p>Confined to the context's event loop.
  */
 final class LogRecovery {
-    /** Receives the decisions. Every call but {@link #resumeMember} ends the recovery. */
+    /** Receives the decisions. Founding or joining a group ends the recovery. */
     interface Listener {
         /** The node is a founder of {@code group}. It must recover again as a member: it may have been one before. */
         void foundGroup(Group group);
@@ -47,6 +47,9 @@ final class LogRecovery {
 
         /** The node may act under its id. Called again whenever the log floor falls, until {@link #stopRounds}. */
         void resumeMember(long incarnation, Floors floors);
+
+/** Every member has answered, but none can exclude that a majority runs on old disks. Precedes {@link #resumeMember}. */
+default void recordPossibleRollback() {}
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -263,7 +266,10 @@ final class LogRecovery {
         }
         firstRoundFloors = null;
         if (floors == null) {
-            floors = mayBeRolledBack ? reported.raiseTo(wallClockMillis.getAsLong(), LogPosition.NONE) : reported;
+            if (mayBeRolledBack && !forced) {
+listener.recordPossibleRollback();
+}
+floors = mayBeRolledBack ? reported.raiseTo(wallClockMillis.getAsLong(), LogPosition.NONE) : reported;
             listener.resumeMember(incarnation, floors);
         } else if (reported.log().compareTo(floors.log()) < 0) {
             // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any two

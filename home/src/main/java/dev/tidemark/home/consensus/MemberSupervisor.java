@@ -57,7 +57,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private volatile @Nullable MemberIdentity emptyIdentity;
     private volatile boolean recovered;
-    private volatile boolean following;
+    private volatile boolean possiblyRolledBack;
+private volatile boolean following;
     private volatile boolean closed;
     private volatile long lastCheckNanos;
     private @Nullable LogRecovery recovery;
@@ -122,7 +123,16 @@ final class MemberSupervisor implements LogRecovery.Listener {
         return leaderMaintenance.hasLeftGroup(node);
     }
 
-    boolean isFailoverDelayed() {
+    @Override
+public void recordPossibleRollback() {
+possiblyRolledBack = true;
+}
+
+boolean isPossiblyRolledBack() {
+return possiblyRolledBack;
+}
+
+boolean isFailoverDelayed() {
         return leaderMaintenance.isFailoverDelayed();
     }
 

@@ -147,6 +147,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         return supervisor.isFailoverDelayed();
     }
 
+@Override
+public boolean isPossiblyRolledBack() {
+return supervisor.isPossiblyRolledBack();
+}
+
     @Override
     public void rejoinAsEmpty(String reason) {
         driver.suspendState();
