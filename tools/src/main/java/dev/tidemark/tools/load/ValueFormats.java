@@ -55,8 +55,8 @@ final class ValueFormats {
     private static final Pattern ZONE_COMMENT = Pattern.compile("(?<=[-+]\\d{4}) \\([^()]+\\)$");
 
     /** In {@code 09:00-11:00}, the end of a time range looks like an offset. No zone is below -12:00. */
-    private static final Pattern TIME_RANGE =
-            Pattern.compile("(?i)(?<![T\\d:])\\d{1,2}:\\d\\d( ?[ap]m)?(-\\d| -\\d\\d:)|:\\d\\d( ?[ap]m)? ?-1[3-8]");
+    private static final Pattern TIME_RANGE = Pattern.compile(
+            "(?i)(?<![T\\d:])\\d{1,2}:\\d\\d( ?[ap]m)?(-\\d| -\\d\\d(?!\\d))|:\\d\\d( ?[ap]m)? ?-1[3-8]");
 
     private ValueFormats() {}
 

@@ -456,7 +456,7 @@ class DocumentReaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"14:00 -16:00", "09:00 -11:00", "14:00:00-16:00"})
+    @ValueSource(strings = {"14:00 -16:00", "09:00 -11:00", "09:00 -11", "9:00 AM -05", "14:00:00-16:00"})
     void stopsAtATimeSlot(String slot) {
         assertThatThrownBy(() -> readAll("a,pickup\nx,31.01.2024 " + slot)).hasMessageContaining("time range");
     }
