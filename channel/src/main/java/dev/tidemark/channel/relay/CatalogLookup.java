@@ -22,6 +22,10 @@ public record CatalogLookup(long seqNo) implements Request<CatalogLookup.PastCat
     /** Must be called on the loop of {@code log}. */
     CompletableFuture<PastCatalog> readCatalog(SegmentLog log) {
         List<History.Epoch> epochs = log.getHistory().epochs();
+        if (seqNo == log.getHeadSeqNo()) {
+            return CompletableFuture.completedFuture(
+                    new PastCatalog(epochs, log.getCheckpoint().catalog()));
+        }
         return log.readCatalog(seqNo).thenApply(catalog -> new PastCatalog(epochs, catalog.orElse(null)));
     }
 }

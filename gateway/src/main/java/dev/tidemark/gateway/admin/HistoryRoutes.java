@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -70,9 +71,10 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                     Layouts.renderMappings(generation.layout()));
         }
 
-        public static List<ServedIndex> describeTargetGenerations(Catalog catalog) {
+        public static List<ServedIndex> describeIndexes(
+                Catalog catalog, Function<IndexMetadata, Generation> generationSelector) {
             return catalog.indexes().stream()
-                    .map(index -> describeIndex(index, index.getTargetGeneration()))
+                    .map(index -> describeIndex(index, generationSelector.apply(index)))
                     .toList();
         }
 
@@ -111,9 +113,7 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
     }
 
     private RestResponse formatHistory(ReadPoint point, @Nullable List<History.Epoch> homeEpochs) {
-        List<ServedIndex> indexes = point.catalog().indexes().stream()
-                .map(index -> ServedIndex.describeIndex(index, index.getActiveGeneration(point.region())))
-                .toList();
+        List<ServedIndex> indexes = describeActiveGenerations(point.catalog());
         return RestResponse.ofJson(
                 200,
                 Json.MAPPER.writeValueAsBytes(new RegionHistory(
@@ -124,6 +124,11 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                         indexes,
                         point.catalog().indexes().stream()
                                 .collect(Collectors.toMap(IndexMetadata::id, IndexMetadata::changes)))));
+    }
+
+    private List<ServedIndex> describeActiveGenerations(Catalog catalog) {
+        return ServedIndex.describeIndexes(
+                catalog, index -> index.getActiveGeneration(context.node().region()));
     }
 
     private <R> CompletableFuture<R> callRelay(RestRequest request, Request<R> call) {
@@ -137,8 +142,7 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
     private CompletableFuture<RestResponse> describePastIndexes(RestRequest request) {
         return callRelay(request, new CatalogLookup(request.getParameter("at", Long::parseLong, 0L)))
                 .thenApply(past -> new PastIndexes(
-                        past.epochs(),
-                        past.catalog() == null ? null : ServedIndex.describeTargetGenerations(past.catalog())))
+                        past.epochs(), past.catalog() == null ? null : describeActiveGenerations(past.catalog())))
                 .thenApply(past -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(past)));
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.gateway.admin.HistoryRoutes.PastIndexes;
 import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
@@ -37,6 +38,7 @@ public final class IndexExport {
     private static final int MAX_HIT_PAGE_SIZE = 100;
     private static final int ID_PAGE_SIZE = 5_000;
     private static final int HIT_DEPTH = 4;
+    private static final String RELAY_FAILURE_MESSAGE = "a relay failed while its log was read; export again";
 
     private final RestTarget gateway;
     private final Backup backup;
@@ -63,11 +65,6 @@ public final class IndexExport {
         RegionHistory readPoint = fetchHistory(gateway);
         readPointSeqNo = readPoint.watermark();
         region = new RelayDeletes(gateway, readPoint, 0).findLogEnd();
-        ServedIndex index = region.indexes().stream()
-                .filter(candidate -> candidate.hasNameOrAlias(indexName))
-                .findFirst()
-                .orElseThrow(() -> new IOException("the region has no index [" + indexName + "]; it has "
-                        + region.indexes().stream().map(ServedIndex::name).toList()));
         History history = new History(region.epochs());
         Catalog backupCatalog = backup.readCatalog();
         sharedBackupSeqNo = history.findCommonSeqNo(
@@ -85,13 +82,21 @@ public final class IndexExport {
             throw new IOException("the region's watermark " + region.watermark() + " is below the backup's seq_no "
                     + backup.manifest().seqNo() + ", so it has nothing to export");
         }
+        List<ServedIndex> indexes = region.watermark() == readPointSeqNo
+                ? region.indexes()
+                : fetchPastIndexes(region.watermark()).orElseThrow(() -> new IOException(RELAY_FAILURE_MESSAGE));
+        ServedIndex index = indexes.stream()
+                .filter(candidate -> candidate.hasNameOrAlias(indexName))
+                .findFirst()
+                .orElseThrow(() -> new IOException("the region has no index [" + indexName + "]; it has "
+                        + indexes.stream().map(ServedIndex::name).toList()));
         knownTombstonesSeqNo = sharedHomeSeqNo;
         backupHasIndex = index.id() <= sharedBackupSeqNo
                 && backupCatalog.findIndex(index.id()).isPresent();
         // The definitions where the histories part tell a lost change from one at the recovered home.
         Optional<List<ServedIndex>> baseIndexes = sharedHomeSeqNo == sharedBackupSeqNo
                         && sharedBackupSeqNo == backup.manifest().seqNo()
-                ? Optional.of(ServedIndex.describeTargetGenerations(backupCatalog))
+                ? Optional.of(ServedIndex.describeIndexes(backupCatalog, IndexMetadata::getNewestActiveGeneration))
                 : fetchPastIndexes(sharedHomeSeqNo);
         Map<String, String> baseIndexNamesByAlias = new TreeMap<>();
         ServedIndex baseIndex = null;
@@ -107,9 +112,7 @@ public final class IndexExport {
                 index,
                 baseIndexes.isPresent() ? sharedHomeSeqNo : 0,
                 baseIndex,
-                region.indexes().stream()
-                        .flatMap(other -> other.aliases().stream())
-                        .toList(),
+                indexes.stream().flatMap(other -> other.aliases().stream()).toList(),
                 baseIndexNamesByAlias);
     }
 
@@ -161,7 +164,9 @@ public final class IndexExport {
             log.accept(gap);
             deriveDeletes(output);
         }
-        exportPuts(output);
+        if (header.index().id() <= readPointSeqNo) {
+            exportPuts(output);
+        }
         if (putCount + deleteCount == 0
                 && region.homeEpochs() == null
                 && new History(region.epochs()).findRestoreSeqNo(region.watermark()) > header.afterSeqNo()) {
@@ -189,7 +194,7 @@ public final class IndexExport {
             }
         });
         if (putCount + deleteCount != tailSeqNosById.size()) {
-            throw new IOException("a relay failed while its log was read; export again");
+            throw new IOException(RELAY_FAILURE_MESSAGE);
         }
         if (lastMissingSeqNo > 0) {
             log.accept("no running relay has some of the records between the read point " + readPointSeqNo

@@ -1,0 +1,164 @@
+package dev.tidemark.tools.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tidemark.channel.relay.DeleteScan.DeletePage;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.gateway.admin.HistoryRoutes.PastIndexes;
+import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
+import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
+import dev.tidemark.home.backup.Backup;
+import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.StoreUpdate;
+import dev.tidemark.tools.client.Credentials;
+import dev.tidemark.tools.client.RestClient;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Exports from a stub of a region without a home, whose relay's log extends beyond the read point. */
+class IndexExportTest {
+    private static final History HISTORY = History.EMPTY.appendEpoch(7, 1);
+    private static final long BACKUP_SEQ_NO = 2;
+    private static final long READ_POINT_SEQ_NO = 10;
+    private static final long HEAD_SEQ_NO = 20;
+
+    @TempDir
+    static Path backupDirectory;
+
+    @BeforeAll
+    static void createBackup(@TempDir Path storeDirectory) {
+        Topology topology = new Topology(
+                "eu", List.of(new NodeSpec("eu-1", "eu", List.of(Role.values()), "localhost", 1, 2, 3, Map.of())));
+        Catalog catalog = new Catalog(1, HISTORY, topology, List.of(), Settings.DEFAULTS);
+        var state = new AppliedState(new LogPosition(1, 1), BACKUP_SEQ_NO, new Tick(BACKUP_SEQ_NO, 1, 1), catalog);
+        try (DocumentStore store = new DocumentStore(storeDirectory, topology, 32 << 20, () -> {}, _ -> {})) {
+            store.writeUpdates(List.of(new StoreUpdate(state, null)));
+            store.createCheckpoint(backupDirectory.resolve("store"));
+        }
+    }
+
+    @Test
+    void exportsOnlyTheLastWriteOfEachIdThroughTheEndOfTheLog() throws IOException {
+        assertThat(exportLines(createIndex(3, List.of())).stream().skip(1))
+                .containsExactlyInAnyOrder(
+                        "{'_id':'searched','_version':1,'_source':{}}",
+                        "{'_id':'deleted','_version':2,'_source':null}",
+                        "{'_id':'edited','_version':3,'_source':{'price':3}}");
+    }
+
+    @Test
+    void exportsTheDefinitionAtTheEndOfTheLog() throws IOException {
+        assertThat(exportLines(createIndex(3, List.of("shop"))).getFirst()).contains("'aliases':['shop']");
+    }
+
+    @Test
+    void omitsTheDocumentsOfAnIndexThatWasReplacedAfterTheReadPoint() throws IOException {
+        assertThat(exportLines(createIndex(READ_POINT_SEQ_NO + 1, List.of())))
+                .hasSize(3)
+                .noneMatch(line -> line.contains("searched"));
+    }
+
+    private static ServedIndex createIndex(long id, List<String> aliases) {
+        return new ServedIndex(id, "items", aliases, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode());
+    }
+
+    /** Returns the lines with single quotes. {@code headIndex} is the definition at the end of the log. */
+    private static List<String> exportLines(ServedIndex headIndex) throws IOException {
+        HttpServer gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        gateway.createContext("/", exchange -> {
+            String requestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            byte[] body =
+                    Json.MAPPER.writeValueAsBytes(createResponse(exchange.getRequestURI(), requestBody, headIndex));
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        gateway.start();
+        try (RestClient client = new RestClient(1, Credentials.NONE)) {
+            var manifest = new Backup.Manifest(new UUID(1, 1), 0, BACKUP_SEQ_NO, List.of(), List.of());
+            URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
+            StringWriter output = new StringWriter();
+            new IndexExport(client.openTarget(url), new Backup(backupDirectory, manifest), "items")
+                    .writeRows(output, false, _ -> {});
+            return output.toString().replace('"', '\'').lines().toList();
+        } finally {
+            gateway.stop(0);
+        }
+    }
+
+    private static Object createResponse(URI uri, String requestBody, ServedIndex headIndex) {
+        return switch (uri.getPath()) {
+            case "/_history" ->
+                new RegionHistory(
+                        READ_POINT_SEQ_NO,
+                        HISTORY.epochs(),
+                        null,
+                        List.of("eu-1"),
+                        List.of(createIndex(3, List.of())),
+                        Map.of());
+            case "/_history/eu-1/indexes" ->
+                new PastIndexes(
+                        HISTORY.epochs(), uri.getQuery().equals("at=" + HEAD_SEQ_NO) ? List.of(headIndex) : null);
+            case "/_history/eu-1/deletes" -> createLogPage(uri.getQuery(), headIndex.id());
+            default ->
+                Map.of(
+                        "_replication",
+                        Map.of("watermark", READ_POINT_SEQ_NO),
+                        "hits",
+                        Map.of(
+                                "hits",
+                                requestBody.contains("\"search_after\":[" + BACKUP_SEQ_NO + "]")
+                                        ? List.of(
+                                                createHit("searched", 5),
+                                                createHit("edited", 6),
+                                                createHit("deleted", 7))
+                                        : List.of()));
+        };
+    }
+
+    private static DeletePage createLogPage(String query, long indexId) {
+        if (!query.contains("after=" + READ_POINT_SEQ_NO)) {
+            return new DeletePage(
+                    HISTORY.epochs(), BACKUP_SEQ_NO, READ_POINT_SEQ_NO, HEAD_SEQ_NO, List.of(), List.of());
+        }
+        return new DeletePage(
+                HISTORY.epochs(),
+                READ_POINT_SEQ_NO,
+                HEAD_SEQ_NO,
+                HEAD_SEQ_NO,
+                List.of(new DocumentRecord.Delete(19, indexId, "deleted", 2)),
+                query.contains("puts=false")
+                        ? List.of()
+                        : List.of(
+                                new DocumentRecord.Put(18, indexId, "edited", 2, "{\"price\":2}".getBytes(UTF_8)),
+                                new DocumentRecord.Put(20, indexId, "edited", 3, "{\"price\":3}".getBytes(UTF_8))));
+    }
+
+    private static JsonNode createHit(String id, long seqNo) {
+        return Json.MAPPER.readTree(
+                "{\"_id\":\"%s\",\"_version\":1,\"_source\":{},\"sort\":[%d]}".formatted(id, seqNo));
+    }
+}
