@@ -18,7 +18,7 @@ Of the tester's further differences, three are OpenSearch silently ignoring its 
 **Tests:** `IndexingVersionTest.analyzesTextInVersion3`, `RebuildTest.usesIndexingVersion3OnceEveryNodeHasAnnouncedItsFeatureVersion`; the
 scripts `search_synonym_rules_differ` and `upgrade_indexing_version_splits_replicas`.
 
-**Cost:** An existing generation keeps the wrong rules until it is rebuilt. Nothing stops an operator from adding an empty node of 0.2.0 to
-an upgraded cluster, which would index by version 2.
+**Cost:** An existing generation keeps the wrong rules until it is rebuilt. For a node of 0.2.0 that joins later, see
+[209](209-old-node-joins-late.md).
 
 **Rejected:** Deciding by the announcements alone: a node that has been added but has not started would return a rebuilt index to version 2.

@@ -37,10 +37,10 @@ public final class TestHistory {
 
     /** Adds a catalog record that opens a new epoch. */
     public Batch addCatalog(Settings settings) {
-return addCatalog(settings, random.nextLong());
-}
+        return addCatalog(settings, random.nextLong());
+    }
 
-public Batch addCatalog(Settings settings, long epochId) {
+    public Batch addCatalog(Settings settings, long epochId) {
         List<History.Epoch> epochs = new ArrayList<>(catalog.history().epochs());
         epochs.add(new History.Epoch(epochId, nextSeqNo));
         catalog = new Catalog(nextSeqNo++, new History(epochs), catalog.topology(), List.of(), settings);

@@ -1,8 +1,8 @@
 package dev.tidemark.home;
 
-import dev.tidemark.core.catalog.History;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
 import dev.tidemark.channel.source.HomeChannel;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.config.HomeSettings;
@@ -169,7 +169,8 @@ public final class HomeRole implements AutoCloseable {
             leaderService.startTerm(
                     new LeaderTerm(
                             log.join(),
-                            term, createEpochId(applied),
+                            term,
+                            createEpochId(applied),
                             context.settings(),
                             sequencerLoop,
                             workers,
@@ -184,11 +185,13 @@ public final class HomeRole implements AutoCloseable {
         }
 
         private long createEpochId(AppliedState applied) {
-boolean mayFollowRollback = log.join().isPossiblyRolledBack() && !stateMachine.hasAppliedLiveWrite() && !applied.catalog().history().endsWithRestore(applied.seqNo());
-return mayFollowRollback ? History.createRollbackEpochId(random.nextLong()) : random.nextLong();
-}
+            boolean mayFollowRollback = log.join().isPossiblyRolledBack()
+                    && !stateMachine.hasAppliedLiveWrite()
+                    && !applied.catalog().history().endsWithRestore(applied.seqNo());
+            return mayFollowRollback ? History.createRollbackEpochId(random.nextLong()) : random.nextLong();
+        }
 
-@Override
+        @Override
         public void onTermEnded() {
             leaderService.endTerm();
         }

@@ -61,6 +61,27 @@ class TopologyGossipTest {
     }
 
     @Test
+    void keepsTheRestoredTopologyAgainstALostReseed() {
+        History restoredHistory = History.EMPTY.appendEpoch(1, 1).appendEpoch(2, 10);
+        long restoredSeqNo = 9 + History.SKIPPED_SEQ_NO_COUNT;
+        long reseedSeqNo = 2 * restoredSeqNo;
+        History lostHistory = new History(
+                restoredHistory
+                        .appendEpoch(3, restoredSeqNo + 2)
+                        .appendEpoch(3, reseedSeqNo)
+                        .epochs(),
+                reseedSeqNo);
+        Membership restored = new Membership(CONFIGURED, "a");
+        restored.offerSnapshot(new Membership.Snapshot(reseedSeqNo, lostHistory, CURRENT));
+        restored.observeHomeCatalog(
+                new Catalog(restoredSeqNo, restoredHistory, CONFIGURED, List.of(), Settings.DEFAULTS));
+        restored.offerSnapshot(new Membership.Snapshot(reseedSeqNo, lostHistory, CURRENT));
+        restored.observeCatalog(new Catalog(reseedSeqNo, lostHistory, CURRENT, List.of(), Settings.DEFAULTS));
+
+        assertThat(restored.getTopology()).isEqualTo(CONFIGURED);
+    }
+
+    @Test
     void learnsOnlyTheLogNodesOfARestoredHome() {
         NodeSpec logNode = new NodeSpec("b", "us", List.of(Role.LOG, Role.RELAY), "localhost", 1, 2, 0, Map.of());
         Topology restored = new Topology("us", List.of(CURRENT.getNode("a"), logNode));

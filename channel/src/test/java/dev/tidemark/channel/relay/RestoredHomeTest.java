@@ -1,17 +1,16 @@
 package dev.tidemark.channel.relay;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tidemark.core.catalog.History;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.channel.TestHistory;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestoredHomeTest {
     @ParameterizedTest
@@ -27,10 +26,10 @@ class RestoredHomeTest {
         channel.wipeDisk("eu-2");
         TestHistory restored = new TestHistory(channel.topology, 8, (1L << 31) - 500);
         if (rolledBack) {
-restored.addCatalog(Settings.DEFAULTS, History.createRollbackEpochId(1));
-} else {
-restored.addRestore();
-}
+            restored.addCatalog(Settings.DEFAULTS, History.createRollbackEpochId(1));
+        } else {
+            restored.addRestore();
+        }
         restored.addCatalog(Settings.DEFAULTS);
         channel.replaceHistory(restored);
 

@@ -16,9 +16,18 @@ public record Catalog(long seqNo, History history, Topology topology, List<Index
     /** The version of the files that hold a catalog: the document store, the channel's segments and the register. */
     public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, 3);
 
+    /** The highest indexing version that release 0.2.0 has. */
+    public static final int MIXED_INDEXING_VERSION = 2;
+
     /** Returns the catalog before the first record. */
     public static Catalog createEmpty(Topology topology) {
         return new Catalog(0, History.EMPTY, topology, List.of(), Settings.DEFAULTS);
+    }
+
+    public boolean exceedsMixedIndexingVersion() {
+        return indexes.stream()
+                .flatMap(index -> index.generations().stream())
+                .anyMatch(generation -> generation.layout().indexingVersion() > MIXED_INDEXING_VERSION);
     }
 
     public Catalog withoutIndexes() {

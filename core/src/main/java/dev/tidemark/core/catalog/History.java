@@ -18,11 +18,11 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
     public static final long SKIPPED_SEQ_NO_COUNT = 1_000_000_000_000L;
 
     /** The id of an epoch that may follow a rollback has these high bits. In the id, the mark also passes nodes of release 0.2.0. */
-private static final long ROLLBACK_ID_PREFIX = 0x5EED_BA00_0000_0000L;
+    private static final long ROLLBACK_ID_PREFIX = 0x5EED_BA00_0000_0000L;
 
-private static final long RANDOM_ID_MASK = (1L << 40) - 1;
+    private static final long RANDOM_ID_MASK = (1L << 40) - 1;
 
-public History(List<Epoch> epochs) {
+    public History(List<Epoch> epochs) {
         this(epochs, 0);
     }
 
@@ -84,16 +84,19 @@ public History(List<Epoch> epochs) {
     }
 
     /** Returns the id for an epoch whose leader cannot exclude that the disks of home were rolled back. */
-public static long createRollbackEpochId(long randomId) {
-return ROLLBACK_ID_PREFIX | (randomId & RANDOM_ID_MASK);
-}
+    public static long createRollbackEpochId(long randomId) {
+        return ROLLBACK_ID_PREFIX | (randomId & RANDOM_ID_MASK);
+    }
 
-/** As {@link #findRestoreSeqNo}, but a possible rollback of home's disks counts as a restore. */
-public long findPossibleRestoreSeqNo(long seqNo) {
-return epochs.stream().filter(epoch -> epoch.id() == createRollbackEpochId(epoch.id())).mapToLong(Epoch::firstSeqNo).reduce(findRestoreSeqNo(seqNo), Math::max);
-}
+    /** As {@link #findRestoreSeqNo}, but a possible rollback of home's disks counts as a restore. */
+    public long findPossibleRestoreSeqNo(long seqNo) {
+        return epochs.stream()
+                .filter(epoch -> epoch.id() == createRollbackEpochId(epoch.id()))
+                .mapToLong(Epoch::firstSeqNo)
+                .reduce(findRestoreSeqNo(seqNo), Math::max);
+    }
 
-/** Returns whether no leader has followed the latest restore. This history must end at {@code seqNo}. */
+    /** Returns whether no leader has followed the latest restore. This history must end at {@code seqNo}. */
     public boolean endsWithRestore(long seqNo) {
         return !epochs.isEmpty() && epochs.contains(new Epoch(getLastEpochId(), findRestoreSeqNo(seqNo)));
     }

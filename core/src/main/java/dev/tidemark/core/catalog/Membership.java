@@ -27,6 +27,14 @@ public final class Membership {
     private volatile Topology topology;
 
     private boolean hasHomeCatalog;
+
+    /**
+     * Whether the log role was restored, and has had no leader since. Any later catalog then belongs to a lost history, even if it
+     * continues this one, as that after an earlier restore of the same backup does.
+     */
+    private boolean awaitsLeaderAfterRestore;
+
+    private volatile boolean needsFeatureVersion;
     private Consumer<Catalog> catalogListener = _ -> {};
     private long observedSeqNo;
 
@@ -83,6 +91,12 @@ public final class Membership {
                 .allMatch(node -> getFeatureVersion(node.name()) >= version);
     }
 
+    /** Returns whether {@code node} must announce a feature version, because release 0.2.0 would index a generation by other rules. */
+    public boolean requiresFeatureVersion(String node) {
+        Topology current = getTopology();
+        return needsFeatureVersion && current.findNode(node).isPresent() && current.getState(node) != NodeState.DRAINED;
+    }
+
     /** Passes each newer catalog that a local role uses to {@code listener}, which must not block. */
     public synchronized void setCatalogListener(Consumer<Catalog> listener) {
         catalogListener = listener;
@@ -99,6 +113,7 @@ public final class Membership {
     /** Takes a catalog of the local log role, whose history is then that of the topology. */
     public synchronized void observeHomeCatalog(Catalog catalog) {
         hasHomeCatalog = catalog.seqNo() > 0;
+        awaitsLeaderAfterRestore = catalog.history().endsWithRestore(catalog.seqNo() + 1);
         acceptCatalog(catalog, true);
     }
 
@@ -106,9 +121,13 @@ public final class Membership {
         Snapshot observed = new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());
         if (observed.seqNo() > observedSeqNo || conflictsWith(observed)) {
             observedSeqNo = observed.seqNo();
+            if (catalog.exceedsMixedIndexingVersion()) {
+                needsFeatureVersion = true;
+            }
             catalogListener.accept(catalog);
         }
-        if ((conflictsWith(observed) ? replacesOtherHistory : observed.seqNo() > snapshot.seqNo())
+        boolean otherHistory = awaitsLeaderAfterRestore || conflictsWith(observed);
+        if ((otherHistory ? replacesOtherHistory : observed.seqNo() > snapshot.seqNo())
                 && acceptable.test(observed.topology())) {
             replaceSnapshot(observed);
         }
@@ -119,7 +138,7 @@ public final class Membership {
      * takes only the log nodes, because a region must reach the leader of a restored home to report the mismatch.
      */
     public synchronized void offerSnapshot(Snapshot offered) {
-        if (offered.seqNo() <= snapshot.seqNo() || !acceptable.test(offered.topology())) {
+        if (awaitsLeaderAfterRestore || offered.seqNo() <= snapshot.seqNo() || !acceptable.test(offered.topology())) {
             return;
         }
         if (!conflictsWith(offered)) {

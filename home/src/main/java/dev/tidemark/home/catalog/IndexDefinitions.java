@@ -23,8 +23,6 @@ public final class IndexDefinitions {
     /** Every catalog record holds the whole catalog. Only a request that adds a generation is held to this limit. */
     public static final int MAX_CATALOG_BYTES = 4 << 20;
 
-    private static final int MIXED_INDEXING_VERSION = 2;
-
     private IndexDefinitions() {}
 
     /** Release 0.2.0 announces no feature version, and would index a generation of any later indexing version by the rules of version 2. */
@@ -41,10 +39,7 @@ public final class IndexDefinitions {
     public static Layout parseLayout(
             ObjectNode body, @Nullable Layout previous, Settings settings, Catalog catalog, boolean clusterUpgraded) {
         // A node that has been added but has not started must not return an index to earlier rules.
-        if (clusterUpgraded
-                || catalog.indexes().stream()
-                        .flatMap(index -> index.generations().stream())
-                        .anyMatch(generation -> generation.layout().indexingVersion() > MIXED_INDEXING_VERSION)) {
+        if (clusterUpgraded || catalog.exceedsMixedIndexingVersion()) {
             return Layouts.parseLayout(body, previous, settings);
         }
         if ((previous == null || !Schema.of(previous).differsInVersion3())
@@ -54,7 +49,7 @@ public final class IndexDefinitions {
                             + " [protected_words], or [synonyms] after other synonyms or [preserve_original]; retry once every node has"
                             + " started with release 0.3.0 or later");
         }
-        return Layouts.parseLayout(body, previous, settings, MIXED_INDEXING_VERSION);
+        return Layouts.parseLayout(body, previous, settings, Catalog.MIXED_INDEXING_VERSION);
     }
 
     /** Parses a rebuild of {@code index}, which may repeat its aliases, as the output of {@code GET /{index}} does. */

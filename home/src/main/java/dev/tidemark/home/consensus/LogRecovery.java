@@ -48,8 +48,8 @@ final class LogRecovery {
         /** The node may act under its id. Called again whenever the log floor falls, until {@link #stopRounds}. */
         void resumeMember(long incarnation, Floors floors);
 
-/** Every member has answered, but none can exclude that a majority runs on old disks. Precedes {@link #resumeMember}. */
-default void recordPossibleRollback() {}
+        /** Every member has answered, but none can exclude that a majority runs on old disks. Precedes {@link #resumeMember}. */
+        default void recordPossibleRollback() {}
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -267,9 +267,9 @@ default void recordPossibleRollback() {}
         firstRoundFloors = null;
         if (floors == null) {
             if (mayBeRolledBack && !forced) {
-listener.recordPossibleRollback();
-}
-floors = mayBeRolledBack ? reported.raiseTo(wallClockMillis.getAsLong(), LogPosition.NONE) : reported;
+                listener.recordPossibleRollback();
+            }
+            floors = mayBeRolledBack ? reported.raiseTo(wallClockMillis.getAsLong(), LogPosition.NONE) : reported;
             listener.resumeMember(incarnation, floors);
         } else if (reported.log().compareTo(floors.log()) < 0) {
             // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any two

@@ -58,7 +58,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private volatile @Nullable MemberIdentity emptyIdentity;
     private volatile boolean recovered;
     private volatile boolean possiblyRolledBack;
-private volatile boolean following;
+    private volatile boolean following;
     private volatile boolean closed;
     private volatile long lastCheckNanos;
     private @Nullable LogRecovery recovery;
@@ -124,15 +124,15 @@ private volatile boolean following;
     }
 
     @Override
-public void recordPossibleRollback() {
-possiblyRolledBack = true;
-}
+    public void recordPossibleRollback() {
+        possiblyRolledBack = true;
+    }
 
-boolean isPossiblyRolledBack() {
-return possiblyRolledBack;
-}
+    boolean isPossiblyRolledBack() {
+        return possiblyRolledBack;
+    }
 
-boolean isFailoverDelayed() {
+    boolean isFailoverDelayed() {
         return leaderMaintenance.isFailoverDelayed();
     }
 

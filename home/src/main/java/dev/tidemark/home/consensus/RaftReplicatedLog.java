@@ -147,10 +147,10 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         return supervisor.isFailoverDelayed();
     }
 
-@Override
-public boolean isPossiblyRolledBack() {
-return supervisor.isPossiblyRolledBack();
-}
+    @Override
+    public boolean isPossiblyRolledBack() {
+        return supervisor.isPossiblyRolledBack();
+    }
 
     @Override
     public void rejoinAsEmpty(String reason) {

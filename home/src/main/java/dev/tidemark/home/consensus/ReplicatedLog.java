@@ -51,10 +51,10 @@ public interface ReplicatedLog extends AutoCloseable {
         return false;
     }
 
-/** Returns whether this process has recovered with no witness, active majority or operator to vouch for the disks. */
-default boolean isPossiblyRolledBack() {
-return false;
-}
+    /** Returns whether this process has recovered with no witness, active majority or operator to vouch for the disks. */
+    default boolean isPossiblyRolledBack() {
+        return false;
+    }
 
     /**
      * Stops using this node's log and state, durably, and rejoins the group as a new member. The state is cleared only

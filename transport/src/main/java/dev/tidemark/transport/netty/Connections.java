@@ -17,6 +17,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -213,6 +215,10 @@ final class Connections {
             handshake = Handshake.parseAndVerify(
                     text, identity.clusterId(), identity.node().name());
             TransportTls.verifyPeerName(channel, handshake.sourceNode());
+            if (isOutdated(handshake)) {
+                throw new IllegalArgumentException("release mismatch: an index has indexing version 3, so node ["
+                        + handshake.sourceNode() + "] needs release 0.3.0 or later");
+            }
         } catch (IllegalArgumentException | SSLPeerUnverifiedException e) {
             LOGGER.debug("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
             Handshake.writeText(channel, String.valueOf(e.getMessage())).addListener(ChannelFutureListener.CLOSE);
@@ -234,7 +240,28 @@ final class Connections {
         }
     }
 
+    private boolean isOutdated(Handshake handshake) {
+        return handshake.featureVersion() == 0 && membership.requiresFeatureVersion(handshake.sourceNode());
+    }
+
+    /** Covers a catalog that this node learns only after the handshake. */
+    private void closeOnceOutdated(Channel channel, Handshake handshake) {
+        channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object frame) {
+                if (isOutdated(handshake)) {
+                    context.close();
+                } else {
+                    context.fireChannelRead(frame);
+                }
+            }
+        });
+    }
+
     private void acceptConnection(Channel channel, Handshake handshake) {
+        if (handshake.featureVersion() == 0) {
+            closeOnceOutdated(channel, handshake);
+        }
         Peer peer = peers.get(handshake.sourceNode());
         if (peer != null) {
             peer.redialNow();

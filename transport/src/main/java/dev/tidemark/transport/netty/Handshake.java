@@ -2,6 +2,7 @@ package dev.tidemark.transport.netty;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.transport.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -22,12 +23,23 @@ import org.jspecify.annotations.Nullable;
  * The first frame of a connection, as one line of text. The accepting node answers with an empty frame, or with the
  * reason for its refusal. No other frame is written before that answer.
  */
-record Handshake(String clusterId, String sourceNode, String destinationNode, Lane lane) {
+record Handshake(String clusterId, String sourceNode, String destinationNode, Lane lane, int featureVersion) {
     static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int FIELD_COUNT = 5;
 
+    Handshake(String clusterId, String sourceNode, String destinationNode, Lane lane) {
+        this(clusterId, sourceNode, destinationNode, lane, Membership.FEATURE_VERSION);
+    }
+
     String toText() {
-        return String.join(" ", ProtocolVersions.CURRENT.toText(), clusterId, sourceNode, destinationNode, lane.name());
+        return String.join(
+                " ",
+                ProtocolVersions.CURRENT.toText(),
+                clusterId,
+                sourceNode,
+                destinationNode,
+                lane.name(),
+                Integer.toString(featureVersion));
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code text} is meant for this cluster and node. */
@@ -41,7 +53,9 @@ record Handshake(String clusterId, String sourceNode, String destinationNode, La
         }
         requireEqual("cluster id", clusterId, fields[1]);
         requireEqual("node name", localNode, fields[3]);
-        return new Handshake(fields[1], fields[2], fields[3], Lane.valueOf(fields[4]));
+        // Release 0.2.0 sends no feature version.
+        int featureVersion = fields.length > FIELD_COUNT ? Integer.parseInt(fields[FIELD_COUNT]) : 0;
+        return new Handshake(fields[1], fields[2], fields[3], Lane.valueOf(fields[4]), featureVersion);
     }
 
     /**
