@@ -40,8 +40,7 @@ it. `History.findRestoreSeqNo` knows a restore by the exact length of its epoch,
 **Tried in vain.** At first every region needed all three relays. An independent model tester showed that one dead relay then froze a healthy region after a
 restore that had lost nothing (`readpoint_dead_relay_blocks_restored_region.py`).
 
-**Limit.** If every disk that knew the later writes is lost, nothing can object. And a home on rolled-back disks opens an epoch like any other, so there the same
-three faults still suffice. To the two relays, that run equals one without a loss, in which they must resume.
+**Limit.** If every disk that knew the later writes is lost, nothing can object. For a home on rolled-back disks, see [208](208-region-follows-rolled-back-home.md).
 
 ## A region met `min_watermark` with a lost history
 

@@ -20,3 +20,6 @@ the second group cannot stop the cluster.
 **What remains.** Until they are added, the new nodes are a cluster of their own, and their gateways accept writes for
 it. The exclusion is in memory, and the leader renews it after their restart. A gateway could still reach their group if
 they restart while the cluster has no leader, or if the leader fails before its first request.
+
+**Limit.** If every log node in an outdated `cluster.yaml` is emptied while the later ones are paused or down, they found a new history (`operator_emptied_nodes_with_outdated_config.py --paused`).
+No fix is possible: their files, disks and messages are exactly those of a cluster's first start. At least three log nodes have then lost their disks at once.

@@ -9,6 +9,6 @@ the position that an index node had served, so the region answered 503. A region
 
 **Fix.** The first leader after a restore continues at the clock with the record that opens its epoch, and so does a re-seed.
 
-**Tests.** `LostHistoryGuardTest.continuesAtTheClockInTheFirstTermAfterARestore`, `ReseedPlannerTest`; the scripts `core_restore_lowers_seq_no` and `core_reseed_below_served_position`.
+**Tests.** `LostHistoryGuardTest.continuesAtTheClockInTheFirstTermAfterARestore`, `ReseedPlannerTest`; the scripts `core_restore_lowers_seq_no`, `operator_move_home_lowers_watermark` and `core_reseed_below_served_position`.
 
 **Cost.** That of the last fix of 26, which is the same change.

@@ -1,8 +1,11 @@
 """FT-04: three emptied log nodes, whose cluster.yaml lacks a later log node, found a second history while that node runs.
 
-With --control their file lists that node.
+With --control their file lists that node. With --paused, that node is paused while they start.
 """
 
+import os
+import signal
+import sys
 import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
@@ -23,8 +26,11 @@ def reproduce() -> list[str]:
         kill_nodes(cluster, LOG_NODES)
         if not IS_CONTROL:
             config_file.write_text(outdated_config)
+        if "--paused" in sys.argv:
+            os.kill(cluster.get_pid(NEW_NODE), signal.SIGSTOP)
         start_nodes(cluster, LOG_NODES, "--wipe")
         time.sleep(15)
+        os.kill(cluster.get_pid(NEW_NODE), signal.SIGCONT)
         if (NEW_NODE in config_file.read_text()) != IS_CONTROL:
             raise RuntimeError(f"{config_file} was rewritten")
         response = send_request("PUT", f"{url}/listings?timeout=5s", {})
