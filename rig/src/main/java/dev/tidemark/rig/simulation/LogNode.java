@@ -193,11 +193,11 @@ final class LogNode implements ReplicatedLog, DocumentReader {
         return documents.isEmpty() ? DocumentState.ABSENT : DocumentState.ofRecord(documents.getFirst());
     }
 
-    /** A run that starts just below 2^31 has no clock, because a jump would skip that boundary. */
+    /** Only a random scenario that selects position 1 has a clock. In the others, a jump would skip 2^31 or change a fixed workload. */
     private long getClockSeqNo() {
-        return context.settings().get(HomeSettings.FIRST_SEQ_NO) > 1
-                ? 0
-                : START_CLOCK_SEQ_NO + TimeUnit.NANOSECONDS.toMicros(simulation.getNanoTime());
+        return "1".equals(context.settings().values().get(HomeSettings.FIRST_SEQ_NO.key()))
+                ? START_CLOCK_SEQ_NO + TimeUnit.NANOSECONDS.toMicros(simulation.getNanoTime())
+                : 0;
     }
 
     private void stepDownIfDeposed() {
