@@ -178,22 +178,20 @@ public final class ExportTarget {
         log.accept("deleted index [" + exported.name() + "], which was deleted and created again after the backup");
     }
 
-    /** A setting that did not change after the backup keeps the value that home has, which may be newer. */
+    /** A setting that only the recovered home has changed keeps its value. A difference from a rebuild is a conflict. */
     private void updateSettings(ServedIndex existing) throws IOException {
         ServedIndex original = hasBase() ? header.baseIndex() : null;
+        ChangePositions homeChanges = homeChangesByIndexId.getOrDefault(existing.id(), ChangePositions.NONE);
         ObjectNode changes = Json.MAPPER.createObjectNode();
         for (String name : DYNAMIC_SETTINGS) {
             JsonNode value = exported.settings().path(name);
             JsonNode homeValue = existing.settings().path(name);
             JsonNode baseValue = original == null ? null : original.settings().path(name);
-            if (value.equals(homeValue) || value.equals(baseValue)) {
+            boolean changedAtHome = homeChanges.getSettingSeqNo(name) > sharedSeqNo;
+            if (value.equals(homeValue) || (value.equals(baseValue) && changedAtHome)) {
                 continue;
             }
-            if (homeValue.equals(baseValue)
-                    && homeChangesByIndexId
-                                    .getOrDefault(existing.id(), ChangePositions.NONE)
-                                    .getSettingSeqNo(name)
-                            <= sharedSeqNo) {
+            if (homeValue.equals(baseValue) && !changedAtHome) {
                 changes.set(name, value.isMissingNode() ? changes.nullNode() : value);
             } else {
                 conflicts.add("had another value of the setting [" + name + "]");

@@ -7,7 +7,10 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.channel.relay.DeleteScan.DeletePage;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -33,6 +36,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +45,7 @@ import tools.jackson.databind.JsonNode;
 /** Exports from a stub of a region without a home, whose relay's log extends beyond the read point. */
 class IndexExportTest {
     private static final History HISTORY = History.EMPTY.appendEpoch(7, 1);
+    private static final long INDEX_ID = 1;
     private static final long BACKUP_SEQ_NO = 2;
     private static final long READ_POINT_SEQ_NO = 10;
     private static final long HEAD_SEQ_NO = 20;
@@ -52,7 +57,16 @@ class IndexExportTest {
     static void createBackup(@TempDir Path storeDirectory) {
         Topology topology = new Topology(
                 "eu", List.of(new NodeSpec("eu-1", "eu", List.of(Role.values()), "localhost", 1, 2, 3, Map.of())));
-        Catalog catalog = new Catalog(1, HISTORY, topology, List.of(), Settings.DEFAULTS);
+        List<Generation> generations = Stream.of(1, 2)
+                .map(number -> new Generation(
+                        number,
+                        1,
+                        new Layout(1, number, false, "{\"number_of_replicas\":" + number + "}", "{}"),
+                        Generation.Source.HOME,
+                        Map.of()))
+                .toList();
+        var index = new IndexMetadata(INDEX_ID, "items", generations, Map.of("eu", 1), null);
+        Catalog catalog = new Catalog(1, HISTORY, topology, List.of(index), Settings.DEFAULTS);
         var state = new AppliedState(new LogPosition(1, 1), BACKUP_SEQ_NO, new Tick(BACKUP_SEQ_NO, 1, 1), catalog);
         try (DocumentStore store = new DocumentStore(storeDirectory, topology, 32 << 20, () -> {}, _ -> {})) {
             store.writeUpdates(List.of(new StoreUpdate(state, null)));
@@ -62,7 +76,7 @@ class IndexExportTest {
 
     @Test
     void exportsOnlyTheLastWriteOfEachIdThroughTheEndOfTheLog() throws IOException {
-        assertThat(exportLines(createIndex(3, List.of())).stream().skip(1))
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())).stream().skip(1))
                 .containsExactlyInAnyOrder(
                         "{'_id':'searched','_version':1,'_source':{}}",
                         "{'_id':'deleted','_version':2,'_source':null}",
@@ -71,7 +85,8 @@ class IndexExportTest {
 
     @Test
     void exportsTheDefinitionAtTheEndOfTheLog() throws IOException {
-        assertThat(exportLines(createIndex(3, List.of("shop"))).getFirst()).contains("'aliases':['shop']");
+        assertThat(exportLines(createIndex(INDEX_ID, List.of("shop"))).getFirst())
+                .contains("'aliases':['shop']");
     }
 
     @Test
@@ -79,6 +94,11 @@ class IndexExportTest {
         assertThat(exportLines(createIndex(READ_POINT_SEQ_NO + 1, List.of())))
                 .hasSize(3)
                 .noneMatch(line -> line.contains("searched"));
+    }
+
+    @Test
+    void takesTheBaseFromTheGenerationThatWasServed() throws IOException {
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())).getFirst()).contains("'number_of_replicas':1");
     }
 
     private static ServedIndex createIndex(long id, List<String> aliases) {
@@ -117,7 +137,7 @@ class IndexExportTest {
                         HISTORY.epochs(),
                         null,
                         List.of("eu-1"),
-                        List.of(createIndex(3, List.of())),
+                        List.of(createIndex(INDEX_ID, List.of())),
                         Map.of());
             case "/_history/eu-1/indexes" ->
                 new PastIndexes(
