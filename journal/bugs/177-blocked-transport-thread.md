@@ -17,4 +17,4 @@ Ending the process was rejected: a wrong verdict under a load that all nodes sha
 
 **Cost.** One thread, and five wake-ups a second for each transport thread. A thread that waits for 1 s, for example on a
 blocked standard error, takes its node out of service meanwhile. A deadlocked node stays out until it is restarted.
-The event loops of the roles are not watched.
+For the event loops of the roles, see bug 236.

@@ -12,4 +12,4 @@
 
 **Cost.** Two map operations for each lookup. Not measured.
 
-**A hung write needs no such rule,** by reading: writes continue until the store's queue is full, and the stalled apply then ends the term.
+**A wrong guess:** that a hung write needs no such rule, because the store's queue would fill and stall the apply. See bug 224.

@@ -8,6 +8,6 @@
 
 **Fix.** The headers are retried together, so each still gets its 30 s.
 
-**Tests.** The script `raftsync_unreadable_headers_delay_start`. A unit test would take 30 s.
+**Tests.** The script `raftsync_unreadable_headers_delay_start`. `SegmentLogTest.retriesUnreadableHeadersTogether` needs no timeout: each header fails until all have been tried.
 
 **Cost.** The first 30 s remain: they keep a transient error from deleting records.

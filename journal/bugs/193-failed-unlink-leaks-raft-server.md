@@ -8,6 +8,6 @@
 
 **Fix.** Any exception of the start closes it.
 
-**Tests.** The script `logfaults_failed_unlink_leaks_server`. No unit test can make that deletion fail.
+**Tests.** The script `logfaults_failed_unlink_leaks_server`. `ReplicatedLogTest.closesAServerWhoseStartHasFailedWithAnUncheckedException` fails the next file operation instead, with the same exception.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 A debugger suspends one thread of the leader, as a deadlock would. Expected: within 10 s, a write through another gateway is
 saved and visible. --control-lane suspends the thread of the heartbeats instead, and --relay that of a source relay that does not
-lead. The control suspends nothing.
+lead. --thread=NAME suspends one of the leader's event loops, such as home-sequencer. The control suspends nothing.
 """
 
 import os
@@ -16,7 +16,9 @@ from harness import IS_CONTROL, run_reproduction, send_request, wait_until
 from history_support import create_index
 from partition_support import ALL_ROLES, REGION_ROLES, PartitionedCluster, create_nodes, enter_network_namespace
 
-THREAD_PATTERN = rb"transport-control-.*" if "--control-lane" in sys.argv else rb"transport-\d.*"
+TRANSPORT_PATTERN = rb"transport-control-.*" if "--control-lane" in sys.argv else rb"transport-\d.*"
+THREAD_NAMES = [option.removeprefix("--thread=").encode() for option in sys.argv if option.startswith("--thread=")]
+THREAD_PATTERN = b"|".join(THREAD_NAMES) or TRANSPORT_PATTERN
 RECOVERY_TIMEOUT = 10
 ALL_THREADS, THREAD_NAME, SUSPEND_THREAD = (1, 4), (11, 1), (11, 2)
 

@@ -61,6 +61,7 @@ public final class HomeRole implements AutoCloseable {
     private HomeRole(RoleContext context, Path directory) {
         this.context = context;
         sequencerLoop = new ThreadEventLoop("home-sequencer", context.settings().get(CoreSettings.TIMER_SCALE));
+        context.endpoint().watchLoop(sequencerLoop);
         workers = createWorkers("home-worker-");
         deferredCheckWorkers = createWorkers("home-deferred-check-");
         channel = HomeChannel.open(context, directory.resolve("channel"));

@@ -21,6 +21,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -97,7 +98,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         Catalog catalog = entry == null ? null : findCatalogAfter(entry).orElse(null);
         if (entry == null || catalog == null) {
             applied = new AppliedState(position, previous.seqNo(), previous.tick(), previous.catalog());
-            writer.submitUpdate(new StoreUpdate(applied, null));
+            writer.submitUpdate(new StoreUpdate(applied, null, Map.of(), null, receipts.encodeUpdate(null)));
             return;
         }
         Batch batch = entry.batch();
@@ -110,7 +111,12 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         channel.appendBatch(batch).join();
         applied = new AppliedState(
                 position, batch.lastSeqNo(), Objects.requireNonNullElse(batch.tick(), previous.tick()), catalog);
-        writer.submitUpdate(new StoreUpdate(applied, batch, entry.deltasBySeqNo(), proposedRecords.takeRecords(entry)));
+        writer.submitUpdate(new StoreUpdate(
+                applied,
+                batch,
+                entry.deltasBySeqNo(),
+                proposedRecords.takeRecords(entry),
+                receipts.encodeUpdate(entry)));
         // Earlier, the shadow leader and its compilations would take a third of the CPU time of the catch-up.
         if (recovered && !leading) {
             var _ = shadowLeader.offerEntry(applied, entry);
@@ -208,8 +214,8 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     }
 
     @Override
-    public Optional<Long> findOldestReadNanos() {
-        return store.findOldestReadNanos();
+    public Optional<Long> findOldestOperationNanos() {
+        return store.findOldestOperationNanos();
     }
 
     @Override
@@ -242,7 +248,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         context.membership().observeHomeCatalog(state.catalog());
         // A catalog record shares its batch with a tick, so the catalog at the last tick is the current one.
         channel.resetLog(new Checkpoint(state.tick(), state.catalog()), state.seqNo());
-        receipts.restartAfter(state.seqNo());
+        store.readReceipts().ifPresentOrElse(receipts::restoreReceipts, () -> receipts.restartAfter(state.seqNo()));
         timeline.restartAfter(context.loop().getNanoTime(), state.seqNo());
         return state;
     }

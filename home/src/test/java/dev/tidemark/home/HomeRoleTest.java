@@ -30,6 +30,8 @@ import dev.tidemark.home.api.CheckpointProtocol.ReadLogCheckpoint;
 import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DryRunRequest;
 import dev.tidemark.home.api.GetReplicationRequest;
+import dev.tidemark.home.api.LeaderTimestamp;
+import dev.tidemark.home.api.WriteDelivery;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
@@ -45,6 +47,7 @@ import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.netty.NettyTransport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +60,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
@@ -139,6 +144,50 @@ class HomeRoleTest {
         LOG_NODES.forEach(this::startLogNode);
         LOG_NODES.forEach(this::awaitRecovered);
         updateAllDocuments();
+        assertEveryStoreCurrent();
+    }
+
+    @Test
+    void answersAResentWriteWithItsOriginalResultAfterEveryNodeHasRestarted() throws Exception {
+        WriteRequest request = new WriteRequest(
+                List.of(new WriteOperation(WriteOperation.Type.CREATE, "items", "new", "{}".getBytes(UTF_8), null)));
+        List<WriteDelivery.Attempt> attempts = new ArrayList<>();
+        List<WriteResult> results = transmitUntilAnswered(request, attempts);
+        for (String node : LOG_NODES) {
+            stopNode(node);
+        }
+        LOG_NODES.forEach(this::startLogNode);
+        LOG_NODES.forEach(this::awaitRecovered);
+
+        assertThat(results).extracting(WriteResult::getHttpStatus).containsExactly(201);
+        assertThat(transmitUntilAnswered(request, attempts)).isEqualTo(results);
+    }
+
+    /** Sends {@code request} under a fixed id, and adds each transmission to {@code unconfirmedAttempts}. */
+    private List<WriteResult> transmitUntilAnswered(
+            WriteRequest request, List<WriteDelivery.Attempt> unconfirmedAttempts) {
+        Callable<List<WriteResult>> transmission = () -> {
+            LeaderTimestamp now = callLeader(new WriteRequest(List.of()), true).timestamp();
+            var attempt = new WriteDelivery.Attempt(now.epochId(), now.seqNo(), now.nanoTime() + TIMEOUT.toNanos());
+            var delivery = new WriteDelivery(new UUID(0, 0), attempt, List.copyOf(unconfirmedAttempts));
+            unconfirmedAttempts.add(attempt);
+            return callLeader(request.withDelivery(delivery), false).results();
+        };
+        return await().atMost(TIMEOUT).ignoreExceptions().until(transmission, results -> !results.isEmpty());
+    }
+
+    @Test
+    void replacesALeaderWhoseSequencerIsBlocked() throws Exception {
+        String leader = callLeader(new GetReplicationRequest(), true).leaderNode();
+        Field loop = HomeRole.class.getDeclaredField("sequencerLoop");
+        loop.setAccessible(true);
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        ((ThreadEventLoop) loop.get(resourcesByNode.get(leader).getFirst())).execute(resumed::join);
+        try {
+            updateAllDocuments();
+        } finally {
+            resumed.complete(null);
+        }
         assertEveryStoreCurrent();
     }
 

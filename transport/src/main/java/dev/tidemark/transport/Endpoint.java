@@ -39,6 +39,9 @@ public interface Endpoint {
      */
     boolean isResponsive(String node);
 
+    /** Extends {@link #isBlocked} to the one thread of {@code loop}, which must be idle, until that thread ends. */
+    default void watchLoop(Executor loop) {}
+
     /** Returns whether a thread of this node's transport is blocked. The node then counts as paused for all others. */
     default boolean isBlocked() {
         return false;

@@ -71,6 +71,9 @@ public final class LivenessTimeouts {
     /** So is one that uses CPU time, once that task has waited for this long. */
     public static final Duration BUSY_THREAD_TIMEOUT = multiplyPollInterval(300);
 
+    /** Replaces {@link #BLOCKED_THREAD_TIMEOUT} for a role's loop, whose locks may be held for longer. */
+    public static final Duration BLOCKED_LOOP_TIMEOUT = multiplyPollInterval(50);
+
     /** An index node that has not reported for this long is not live. */
     public static final Duration INDEX_NODE_TIMEOUT = multiplyPollInterval(7);
 

@@ -18,15 +18,19 @@ import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.RoleContext;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -151,6 +155,23 @@ class SegmentLogTest {
         disk.setFull(false);
         simulation.runFor(Duration.ofSeconds(2));
         assertThat(sync).isCompleted();
+    }
+
+    /** Retrying one header after the other would give the first file up, after 30 s. */
+    @Test
+    void retriesUnreadableHeadersTogether() {
+        appendDocuments(openLog(disk, "256kb"), 60, 100);
+        Set<String> untriedNames = new HashSet<>(disk.listSegments());
+        assertThat(untriedNames).hasSizeGreaterThan(1);
+        InvocationHandler handler = (_, method, arguments) -> {
+            FaultyDisk fileDisk = new FaultyDisk(disk.getDelegate());
+            fileDisk.setReadFailures(_ -> untriedNames.remove((String) arguments[0]) || !untriedNames.isEmpty());
+            return method.invoke(fileDisk, arguments);
+        };
+        Disk failing = (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
+
+        assertReadsHistory(openLog(failing, "256kb"), 0, history.getHeadSeqNo());
+        assertThat(untriedNames).isEmpty();
     }
 
     @Test

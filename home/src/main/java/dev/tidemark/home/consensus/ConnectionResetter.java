@@ -71,10 +71,7 @@ final class ConnectionResetter {
         PeerProxyMap<?> clients =
                 GuardedRpcType.getServices(division.getRaftServer()).getProxies();
         try {
-            Object client = clients.getProxy(member);
-            for (String name : List.of("channel", "hbChannel")) {
-                ((ManagedChannel) RatisShutdown.readField(client, name)).shutdownNow();
-            }
+            RatisShutdown.listChannels(clients.getProxy(member)).forEach(ManagedChannel::shutdownNow);
             clients.resetProxy(member);
         } catch (IOException | RuntimeException e) {
             // The server may be closing.

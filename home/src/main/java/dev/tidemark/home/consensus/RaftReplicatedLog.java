@@ -33,7 +33,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplicatedLog.class);
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(50);
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(1);
-    private static final int READ_TIMEOUT_FACTOR = 12;
+    private static final int STATE_TIMEOUT_FACTOR = 12;
 
     // Each of these may block, on a Ratis lock or on the disk, without delaying the others or the role's loop.
     private final ThreadEventLoop supervisorLoop = new ThreadEventLoop("raft-supervisor");
@@ -48,10 +48,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private final MemberSupervisor supervisor;
     private final Object appendLock = new Object();
     private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile boolean stateStalled;
 
     // Confined to monitorLoop.
     private final StallTimer idleTimer = new StallTimer();
-    private final StallTimer readTimer = new StallTimer();
+    private final StallTimer stateTimer = new StallTimer();
     private CompletableFuture<?> idleBarrier = CompletableFuture.completedFuture(null);
 
     private RaftReplicatedLog(RoleContext context, LogStorage storage, ReplicatedStateMachine stateMachine) {
@@ -98,9 +99,9 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 MONITOR_INTERVAL,
                 () -> log.supervisor.findMember().ifPresent(member -> member.maybeAbandonTerm(stallDetector)));
         log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, log::maybeAppendBarrier);
-        Duration readTimeout =
-                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(READ_TIMEOUT_FACTOR);
-        log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, () -> log.checkStateReads(readTimeout));
+        Duration stateTimeout =
+                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(STATE_TIMEOUT_FACTOR);
+        log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, () -> log.checkStateOperations(stateTimeout));
         return log;
     }
 
@@ -134,7 +135,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     @Override
     public boolean isRecovered() {
-        return supervisor.isRecovered();
+        return supervisor.isRecovered() && !stateStalled;
     }
 
     @Override
@@ -169,16 +170,16 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     /** Barriers still commit while only the state's files hang. The supervisor hands an ended term over. */
-    private void checkStateReads(Duration timeout) {
+    private void checkStateOperations(Duration timeout) {
         TermAppends led = driver.getLeaderTerm();
-        Long readStartNanos = led == null || led.hasEnded()
-                ? null
-                : driver.findOldestReadNanos().orElse(null);
-        if (readTimer.pollStalled(readStartNanos, timeout, System.nanoTime())) {
+        stateStalled =
+                stateTimer.pollStalled(driver.findOldestOperationNanos().orElse(null), timeout, System.nanoTime());
+        if (stateStalled && led != null && !led.hasEnded()) {
             driver.endLeadership(led);
             // The output may be a file on the same disk, and must not block this loop.
             Thread.startVirtualThread(() -> LOG.warn(
-                    "this node stops leading, because a read of its store has taken {} ms", timeout.toMillis()));
+                    "this node stops leading, because a read or write of its store has taken {} ms",
+                    timeout.toMillis()));
         }
     }
 

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -15,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.internal.ServerTransport;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Closes a Ratis server, which can hang in two ways. {@code SegmentedRaftLog.close}, which Ratis also calls itself after a
  * failed write, joins its cache eviction thread while it holds the lock that this thread may be waiting for. So this class
  * takes over that thread. And gRPC misses a connection that it accepts as it shuts down, but waits for it, so the remaining
- * connections are closed repeatedly.
+ * connections are closed repeatedly. That includes the outgoing ones, for each of which Ratis would wait 3 s if its peer is cut off.
  */
 final class RatisShutdown {
     private static final Logger LOG = LoggerFactory.getLogger(RatisShutdown.class);
@@ -45,6 +45,7 @@ final class RatisShutdown {
 
     /** Throws if the server does not close in time, which ends the process: the server still holds the files. */
     void closeServer(RaftServer server) {
+        List<ManagedChannel> channels = listOutgoingChannels(server);
         Runnable shutdown = () -> {
             try {
                 server.close();
@@ -63,6 +64,7 @@ final class RatisShutdown {
                 .thenApply(_ -> !closed.isDone())
                 .join()) {
             closeConnections(server);
+            channels.forEach(ManagedChannel::shutdownNow);
         }
         if (!closed.join()) {
             Thread.getAllStackTraces()
@@ -78,6 +80,20 @@ final class RatisShutdown {
         Optional.ofNullable(logWorker).ifPresent(ExecutorService::close);
     }
 
+    /** Returns the channels for entries and for heartbeats of one of Ratis's clients. */
+    static List<ManagedChannel> listChannels(Object client) {
+        return List.of((ManagedChannel) readField(client, "channel"), (ManagedChannel) readField(client, "hbChannel"));
+    }
+
+    private static List<ManagedChannel> listOutgoingChannels(RaftServer server) {
+        Map<?, ?> peers =
+                (Map<?, ?>) readField(GuardedRpcType.getServices(server).getProxies(), "peers");
+        return peers.values().stream()
+                .flatMap(peer -> findFieldValue(peer, "proxy").stream())
+                .flatMap(client -> listChannels(client).stream())
+                .toList();
+    }
+
     private static void closeConnections(RaftServer server) {
         for (Object grpcServer : ((Map<?, ?>) readField(GuardedRpcType.getServices(server), "servers")).values()) {
             List<?> transports;
@@ -90,10 +106,14 @@ final class RatisShutdown {
 
     /** Returns a private field of an object of Ratis or its gRPC. */
     static Object readField(Object owner, String name) {
+        return findFieldValue(owner, name).orElseThrow();
+    }
+
+    private static Optional<Object> findFieldValue(Object owner, String name) {
         try {
             Field field = owner.getClass().getDeclaredField(name);
             field.setAccessible(true);
-            return Objects.requireNonNull(field.get(owner));
+            return Optional.ofNullable(field.get(owner));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError(
                     "this version of Ratis has no field " + owner.getClass().getSimpleName() + "." + name, e);

@@ -68,8 +68,8 @@ public interface ReplicatedStateMachine {
         return Optional.empty();
     }
 
-    /** Returns when the oldest running read of the state began, on which a write may depend. Concurrent and non-blocking. */
-    default Optional<Long> findOldestReadNanos() {
+    /** Returns when the oldest running read or write of the state began, on which a leader depends. Concurrent and non-blocking. */
+    default Optional<Long> findOldestOperationNanos() {
         return Optional.empty();
     }
 

@@ -131,8 +131,8 @@ final class StateMachineDriver {
         return stateMachine.findHistoryConflict();
     }
 
-    Optional<Long> findOldestReadNanos() {
-        return stateMachine.findOldestReadNanos();
+    Optional<Long> findOldestOperationNanos() {
+        return stateMachine.findOldestOperationNanos();
     }
 
     Optional<String> findIoError() {

@@ -3,17 +3,21 @@ package dev.tidemark.home.sequencer;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.store.StoredReceipts;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receipts of the entries that this log node has applied most recently. They are only in memory: a restart restores
- * those that it replays, and {@link #findResults} reports what it cannot know. Thread-safe.
+ * The receipts of the entries that this log node has applied most recently. The store keeps a copy for restarts and
+ * checkpoints. {@link #findResults} reports what it cannot know. Thread-safe.
  */
 public final class CommittedReceipts {
     private static final long DEFAULT_MAX_BYTES = FixedPool.WRITE_RECEIPTS.getBytes();
@@ -57,6 +61,26 @@ public final class CommittedReceipts {
         receiptsByRequest.clear();
         byteCount = 0;
         completeAfterSeqNo = seqNo;
+    }
+
+    /** Replaces all receipts with those that the store has collected from {@link #encodeUpdate}. */
+    public synchronized void restoreReceipts(StoredReceipts stored) {
+        restartAfter(stored.completeAfterSeqNo());
+        stored.rowsBySeqNo().values().forEach(row -> addEntry(LogEntry.decodeEntry(row)));
+    }
+
+    /** Returns what the store must write with {@code entry}, which has just been added, or with an entry without records if null. */
+    public synchronized StoredReceipts encodeUpdate(@Nullable LogEntry entry) {
+        SortedMap<Long, byte[]> rowsBySeqNo = new TreeMap<>();
+        if (entry != null && !entry.receipts().isEmpty()) {
+            Batch batch = entry.batch();
+            Batch retained =
+                    batch.hasCatalog() ? batch : new Batch(batch.firstSeqNo(), batch.lastSeqNo(), null, new byte[0]);
+            rowsBySeqNo.put(
+                    batch.lastSeqNo(),
+                    new LogEntry(entry.epochId(), 0, retained, Map.of(), entry.receipts()).encodeEntry());
+        }
+        return new StoredReceipts(completeAfterSeqNo, rowsBySeqNo);
     }
 
     /** Adds the receipts of the next committed entry, which must happen before its writes are acknowledged. */

@@ -31,8 +31,8 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 
 /**
- * One open RocksDB directory. The default column family holds the {@link AppliedState} and the {@link
- * SourceDictionaries}, {@code metadata} holds every id's {@link MetadataRow}, and {@code sources} holds each live
+ * One open RocksDB directory. The default column family holds the {@link AppliedState}, the {@link ReceiptRows} and the
+ * {@link SourceDictionaries}, {@code metadata} holds every id's {@link MetadataRow}, and {@code sources} holds each live
  * document's last whole source. One write batch changes all three, so each snapshot and each flush is the exact state
  * after some Raft entry. Thread-safe for one writer.
  */
@@ -41,7 +41,13 @@ final class Database implements AutoCloseable {
     private static final byte[] PROGRESS_KEY = "progress".getBytes(UTF_8);
     private static final byte[] CATALOG_KEY = "catalog".getBytes(UTF_8);
 
-    private record Progress(int formatVersion, LogPosition position, long seqNo, Tick tick) {}
+    /** A build that stores no receipts drops {@code receiptsAfterSeqNo}, so the rows that it leaves never count as complete. */
+    private record Progress(
+            int formatVersion,
+            LogPosition position,
+            long seqNo,
+            Tick tick,
+            @Nullable Long receiptsAfterSeqNo) {}
 
     private final Path directory;
     private final StoreOptions options;
@@ -50,6 +56,7 @@ final class Database implements AutoCloseable {
     private final ColumnFamilyHandle metadata;
     private final ColumnFamilyHandle sources;
     private final SourceDictionaries dictionaries;
+    private final ReceiptRows receiptRows;
 
     /**
      * Only the writer fills it, after each write batch and before that batch counts as readable. So a cached row is at
@@ -78,6 +85,7 @@ final class Database implements AutoCloseable {
         metadata = families.get(1);
         sources = families.get(2);
         dictionaries = new SourceDictionaries(db, sources, options.write);
+        receiptRows = new ReceiptRows(db);
         rowCache = new RowCache(options.rowCacheBytes);
         sourceCache = new SourceCache(options.sourceCacheBytes);
     }
@@ -91,6 +99,16 @@ final class Database implements AutoCloseable {
         Progress progress = decodeProgress(progressBytes);
         Catalog catalog = Json.BINARY_MAPPER.readValue(db.get(readOptions, CATALOG_KEY), Catalog.class);
         return Optional.of(new AppliedState(progress.position(), progress.seqNo(), progress.tick(), catalog));
+    }
+
+    Optional<StoredReceipts> readReceipts() throws RocksDBException {
+        byte[] progressBytes = db.get(options.read, PROGRESS_KEY);
+        Progress progress = progressBytes == null ? null : decodeProgress(progressBytes);
+        if (progress == null || progress.receiptsAfterSeqNo() == null) {
+            return Optional.empty();
+        }
+        long afterSeqNo = progress.receiptsAfterSeqNo();
+        return Optional.of(new StoredReceipts(afterSeqNo, receiptRows.readRows(afterSeqNo, progress.seqNo())));
     }
 
     LogPosition readDurablePosition() throws RocksDBException {
@@ -205,8 +223,16 @@ final class Database implements AutoCloseable {
                 }
                 catalog = next;
             }
-            Progress progress =
-                    new Progress(Catalog.FORMAT_VERSION.current(), state.position(), state.seqNo(), state.tick());
+            StoredReceipts receipts = updates.receipts();
+            if (receipts != null) {
+                receiptRows.addChanges(batch, receipts);
+            }
+            Progress progress = new Progress(
+                    Catalog.FORMAT_VERSION.current(),
+                    state.position(),
+                    state.seqNo(),
+                    state.tick(),
+                    receipts == null ? null : receipts.completeAfterSeqNo());
             batch.put(PROGRESS_KEY, Json.BINARY_MAPPER.writeValueAsBytes(progress));
             db.write(options.write, batch);
         }

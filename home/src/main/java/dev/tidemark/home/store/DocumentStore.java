@@ -48,7 +48,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     private static final Pattern DATABASE_FILE_NAME = Pattern.compile("\\d+\\.sst|MANIFEST-\\d+");
 
     private final Path directory;
-    private final Map<Thread, Long> readStartNanosByThread = new ConcurrentHashMap<>(1_024);
+    private final Map<Thread, Long> operationStartNanosByThread = new ConcurrentHashMap<>(1_024);
     private final StoreOptions options;
     private final AppliedState emptyState;
     private final Consumer<String> corruptionListener;
@@ -119,17 +119,21 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
-        readStartNanosByThread.put(Thread.currentThread(), System.nanoTime());
+        return runTimedOperation(database -> database.readDocument(key, withSource));
+    }
+
+    /** Returns the retained receipts, or empty if the store has none or is unusable. Counts as a call that changes the state. */
+    public Optional<StoredReceipts> readReceipts() {
         try {
-            return useDatabase(database -> database.readDocument(key, withSource));
-        } finally {
-            readStartNanosByThread.remove(Thread.currentThread());
+            return useDatabase(Database::readReceipts);
+        } catch (ApiException _) {
+            return Optional.empty();
         }
     }
 
-    /** Returns when the oldest running call of {@link #readDocument} began. Does not block. */
-    public Optional<Long> findOldestReadNanos() {
-        return readStartNanosByThread.values().stream().min(Long::compare);
+    /** Returns when the oldest running call of {@link #readDocument}, or of the {@link StoreWriter}, began. Does not block. */
+    public Optional<Long> findOldestOperationNanos() {
+        return operationStartNanosByThread.values().stream().min(Long::compare);
     }
 
     /** Returns a non-empty prefix of the requested range, or empty if the state precedes {@code minimumSeqNo}. */
@@ -144,11 +148,11 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     /** May overlap other calls, but the state must not be reopened or replaced before the result is written. */
     EncodedUpdates encodeUpdates(List<StoreUpdate> updates) {
-        return useDatabase(database -> database.encodeUpdates(updates));
+        return runTimedOperation(database -> database.encodeUpdates(updates));
     }
 
     void writeEncoded(EncodedUpdates updates) {
-        useDatabase(database -> {
+        runTimedOperation(database -> {
             database.writeUpdates(state, updates);
             state = updates.state();
             return state;
@@ -157,7 +161,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     /** Counts as a call that changes the state. */
     void warmRowCache() {
-        useDatabase(database -> {
+        runTimedOperation(database -> {
             database.warmRowCache();
             return true;
         });
@@ -181,14 +185,14 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     }
 
     public void startFlush() {
-        useDatabase(database -> {
+        runTimedOperation(database -> {
             database.startFlush();
             return true;
         });
     }
 
     public void refreshDurablePosition() {
-        useDatabase(database -> durablePosition = database.readDurablePosition());
+        runTimedOperation(database -> durablePosition = database.readDurablePosition());
     }
 
     /** Creates {@code checkpointDirectory} with the state at or after the last written update. */
@@ -291,6 +295,15 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     private Path getDatabaseDirectory() {
         return directory.resolve(Long.toString(databaseNumber));
+    }
+
+    private <T> T runTimedOperation(DatabaseOperation<T> operation) {
+        operationStartNanosByThread.put(Thread.currentThread(), System.nanoTime());
+        try {
+            return useDatabase(operation);
+        } finally {
+            operationStartNanosByThread.remove(Thread.currentThread());
+        }
     }
 
     private <T> T useDatabase(DatabaseOperation<T> operation) {

@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -20,13 +22,15 @@ import org.rocksdb.RocksDBException;
  * @param catalogs the distinct catalogs after the updates, in order
  * @param writeBatch the changes as a serialized RocksDB write batch, which takes a fifth of a write off the one writer
  * @param plainBytesByIndex the size of the sources that were encoded without a dictionary
+ * @param receipts those of all updates, or null if one of them invalidates the stored receipts
  */
 record EncodedUpdates(
         AppliedState state,
         List<Catalog> catalogs,
         List<Change> changes,
         byte[] writeBatch,
-        Map<Long, Long> plainBytesByIndex) {
+        Map<Long, Long> plainBytesByIndex,
+        @Nullable StoredReceipts receipts) {
     /** Finds the codec of an index. */
     interface CodecSource {
         SourceCodec findCodec(long indexId) throws RocksDBException;
@@ -79,7 +83,26 @@ record EncodedUpdates(
             }
         }
         return new EncodedUpdates(
-                updates.getLast().state(), catalogs, changes, batchEncoder.encodeBatch(changes), plainBytesByIndex);
+                updates.getLast().state(),
+                catalogs,
+                changes,
+                batchEncoder.encodeBatch(changes),
+                plainBytesByIndex,
+                mergeReceipts(updates));
+    }
+
+    private static @Nullable StoredReceipts mergeReceipts(List<StoreUpdate> updates) {
+        SortedMap<Long, byte[]> rowsBySeqNo = new TreeMap<>();
+        long completeAfterSeqNo = 0;
+        for (StoreUpdate update : updates) {
+            StoredReceipts receipts = update.receipts();
+            if (receipts == null) {
+                return null;
+            }
+            rowsBySeqNo.putAll(receipts.rowsBySeqNo());
+            completeAfterSeqNo = receipts.completeAfterSeqNo();
+        }
+        return new StoredReceipts(completeAfterSeqNo, rowsBySeqNo);
     }
 
     private static Map<DocumentKey, LastRecords> collectLastRecords(List<StoreUpdate> updates) {

@@ -63,9 +63,7 @@ class AppenderFailureTest {
     }
 
     private static Optional<FollowerAppender> findAppender(LogCluster cluster, MemberId follower) {
-        var supervisor =
-                (MemberSupervisor) RatisShutdown.readField(cluster.awaitLeader().log(), "supervisor");
-        return supervisor.findMember().stream()
+        return cluster.findMember(cluster.awaitLeader().name()).stream()
                 .flatMap(member -> ((Set<?>) RatisShutdown.readField(member, "appenders")).stream())
                 .map(FollowerAppender.class::cast)
                 .filter(appender -> appender.getFollowerId().toString().equals(follower.toString()))

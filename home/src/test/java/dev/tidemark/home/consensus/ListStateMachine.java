@@ -104,7 +104,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public Optional<Long> findOldestReadNanos() {
+    public Optional<Long> findOldestOperationNanos() {
         return hasHungRead ? Optional.of(0L) : Optional.empty();
     }
 

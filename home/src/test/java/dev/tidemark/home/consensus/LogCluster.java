@@ -171,6 +171,10 @@ final class LogCluster implements AutoCloseable {
         return Objects.requireNonNull(nodes.get(name), name);
     }
 
+    Optional<RatisMember> findMember(String name) {
+        return ((MemberSupervisor) RatisShutdown.readField(getNode(name).log(), "supervisor")).findMember();
+    }
+
     List<Node> listNodes() {
         return List.copyOf(nodes.values());
     }

@@ -3,9 +3,15 @@ package dev.tidemark.home.consensus;
 import static dev.tidemark.home.consensus.LogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 
+import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.StateFile;
 import dev.tidemark.home.consensus.LogCluster.Node;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -186,10 +193,62 @@ class ReplicatedLogTest {
     void handsOverWhileAReadOfItsStateHangs(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
             cluster.startAll();
-            cluster.awaitLeader().state().hasHungRead = true;
+            Node hung = cluster.awaitLeader();
+            hung.state().hasHungRead = true;
             await().until(() -> !cluster.awaitLeader().state().hasHungRead);
+            cluster.writeValues(1, 8);
+            assertThat(hung.log().isRecovered()).isFalse();
+            hung.state().hasHungRead = false;
             cluster.assertConverged();
         }
+    }
+
+    /** Ratis alone waits 3 s for each of the two connections to the follower. */
+    @Test
+    void closesItsServerWithoutWaitingForStalledConnections(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            RatisMember leader =
+                    cluster.findMember(cluster.awaitLeader().name()).orElseThrow();
+            cluster.stallConnections(cluster.listFollowers().getFirst());
+            assertTimeout(Duration.ofMillis(5_900), leader::closeServer);
+        }
+    }
+
+    @Test
+    void closesAServerWhoseStartHasFailedWithAnUncheckedException(@TempDir Path directory) throws Exception {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            cluster.startAll();
+            RatisMember member = cluster.findMember("log0").orElseThrow();
+            AtomicBoolean failed = new AtomicBoolean();
+            interceptConfigurationFile((LogStorage) RatisShutdown.readField(member, "storage"), () -> {
+                boolean isAfterStart = StackWalker.getInstance()
+                        .walk(frames ->
+                                frames.anyMatch(frame -> frame.getClassName().equals(RatisMember.class.getName())
+                                        && frame.getMethodName().equals("startServer")));
+                if (isAfterStart && !failed.getAndSet(true)) {
+                    throw new UncheckedIOException(new IOException("injected failure"));
+                }
+            });
+
+            member.onFailure("injected restart");
+
+            await().untilTrue(failed);
+            cluster.assertConverged();
+        }
+    }
+
+    private static void interceptConfigurationFile(LogStorage storage, Runnable beforeAccess)
+            throws ReflectiveOperationException {
+        Field field = LogStorage.class.getDeclaredField("configurationFile");
+        field.setAccessible(true);
+        StateFile<?> file = (StateFile<?>) field.get(storage);
+        Disk disk = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    beforeAccess.run();
+                    return method.invoke(file.disk(), arguments);
+                });
+        field.set(storage, new StateFile<>(disk, file.name(), file.formatVersion(), file.type()));
     }
 
     @Test

@@ -292,8 +292,12 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         receipts.addEntry(entry);
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         committedBatches.add(batch);
-        committedUpdates.add(
-                new StoreUpdate(applied, batch, entry.deltasBySeqNo(), proposedRecords.takeRecords(entry)));
+        committedUpdates.add(new StoreUpdate(
+                applied,
+                batch,
+                entry.deltasBySeqNo(),
+                proposedRecords.takeRecords(entry),
+                receipts.encodeUpdate(entry)));
         commitNanos.add(simulation.getNanoTime());
         int batchCount = committedBatches.size();
         runLater(maxStoreDelayMs, () -> storeBatches(batchCount));

@@ -3,6 +3,7 @@ package dev.tidemark.home.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.api.WriteResult;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,24 @@ class CommittedReceiptsTest {
 
         assertThat(receipts.findResults(new UUID(1, 1), 0)).contains(results);
         assertThat(receipts.findResults(new UUID(1, 2), 0)).contains(List.of());
+    }
+
+    @Test
+    void restoresTheLowerBoundAndTheBatchOfACatalogChange() {
+        receipts.restartAfter(4);
+        UUID requestId = new UUID(1, 1);
+        Batch batch = new Batch(5, 6, new Tick(6, 1, 5), new byte[] {7});
+        LogEntry entry = new LogEntry(1, 1, batch, Map.of(), List.of(new WriteReceipt(requestId, 0, new byte[0])));
+        receipts.addEntry(entry);
+
+        CommittedReceipts restored = new CommittedReceipts(1_000);
+        restored.restoreReceipts(receipts.encodeUpdate(entry));
+
+        assertThat(restored.findCatalogBatch(requestId).orElseThrow())
+                .usingRecursiveComparison()
+                .isEqualTo(batch);
+        assertThat(restored.isCompleteAfter(3)).isFalse();
+        assertThat(restored.isCompleteAfter(4)).isTrue();
     }
 
     @Test

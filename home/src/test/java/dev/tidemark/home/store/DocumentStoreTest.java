@@ -30,6 +30,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -88,6 +90,54 @@ class DocumentStoreTest {
         expected.forEach((id, record) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true))
                 .usingRecursiveComparison()
                 .isEqualTo(DocumentState.ofRecord(record)));
+    }
+
+    @Test
+    void reportsAWriteThatWaitsForAHungFlush() {
+        CompletableFuture<Void> flushResumed = new CompletableFuture<>();
+        try (DocumentStore hung =
+                new DocumentStore(directory.resolve("hung"), TOPOLOGY, 8 << 20, flushResumed::join, corruptions::add)) {
+            CompletableFuture<Void> writes = CompletableFuture.runAsync(
+                    () -> {
+                        byte[] source = new byte[100_000];
+                        while (!flushResumed.isDone()) {
+                            random.nextBytes(source);
+                            hung.writeUpdates(List.of(
+                                    createUpdate(List.of(new DocumentRecord.Put(++seqNo, INDEX_ID, "id", 1, source)))));
+                        }
+                    },
+                    task -> Thread.ofPlatform().start(task));
+            try {
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> hung.findOldestOperationNanos()
+                                .filter(startNanos -> System.nanoTime() - startNanos
+                                        > Duration.ofMillis(500).toNanos())
+                                .isPresent());
+            } finally {
+                flushResumed.complete(null);
+                writes.join();
+            }
+            assertThat(hung.findOldestOperationNanos()).isEmpty();
+        }
+    }
+
+    @Test
+    void keepsTheReceiptsAfterTheirLowerBoundUntilAnUpdateHasNone() {
+        long firstSeqNo = seqNo + 1;
+        for (byte number = 0; number < 4; number++) {
+            StoreUpdate update = createUpdate(List.of(new DocumentRecord.Delete(++seqNo, INDEX_ID, "id", 1)));
+            // The last update lowers the bound again, which would reveal a row that was not deleted.
+            var receipts =
+                    new StoredReceipts(number == 2 ? firstSeqNo : 0, new TreeMap<>(Map.of(seqNo, new byte[] {number})));
+            store.writeUpdates(List.of(new StoreUpdate(update.state(), update.batch(), Map.of(), null, receipts)));
+        }
+        store.reopenDatabase();
+
+        assertThat(store.readReceipts().orElseThrow().rowsBySeqNo())
+                .containsOnlyKeys(firstSeqNo + 1, firstSeqNo + 2, seqNo)
+                .containsEntry(seqNo, new byte[] {3});
+        writeDocuments(1);
+        assertThat(store.readReceipts()).isEmpty();
     }
 
     /** The store truncates an obsolete file in steps, which must spare one that a checkpoint shares through a hard link. */
@@ -172,7 +222,8 @@ class DocumentStoreTest {
         states.put(id, change.createState(seqNo));
         expected.put(id, record);
         StoreUpdate update = createUpdate(List.of(record));
-        return new StoreUpdate(update.state(), update.batch(), delta == null ? Map.of() : Map.of(seqNo, delta), null);
+        return new StoreUpdate(
+                update.state(), update.batch(), delta == null ? Map.of() : Map.of(seqNo, delta), null, null);
     }
 
     @Test

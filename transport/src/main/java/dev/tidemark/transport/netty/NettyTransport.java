@@ -352,6 +352,11 @@ public final class NettyTransport implements AutoCloseable {
         }
 
         @Override
+        public void watchLoop(Executor loop) {
+            watchdog.watchLoop(loop);
+        }
+
+        @Override
         public boolean isBlocked() {
             return watchdog.isBlocked();
         }

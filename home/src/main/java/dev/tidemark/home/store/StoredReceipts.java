@@ -1,0 +1,11 @@
+package dev.tidemark.home.store;
+
+import java.util.SortedMap;
+
+/**
+ * Write receipts on their way to or from the store, which does not decode them.
+ *
+ * @param completeAfterSeqNo the store keeps the receipts of every entry after this position, and deletes the others
+ * @param rowsBySeqNo the receipts of each entry that has any, by the position of its last record
+ */
+public record StoredReceipts(long completeAfterSeqNo, SortedMap<Long, byte[]> rowsBySeqNo) {}
