@@ -61,7 +61,8 @@ final class RebuildCommand implements Callable<Integer> {
             names = "--confirm-field-changes",
             split = ",",
             paramLabel = "FIELD",
-            description = "The fields that the new mappings may drop or retype.")
+            description =
+                    "The fields that the new mappings may drop or retype; _source lets them, or --rollback, expose hidden fields.")
     List<String> confirmedFields = new ArrayList<>();
 
     @Option(names = "--shards", paramLabel = "N", description = "The new number_of_shards.")
@@ -177,7 +178,7 @@ final class RebuildCommand implements Callable<Integer> {
                 target.execute(RestRequest.create("POST", getPath() + "/_cutover" + formatRegionQuery(switchRegion)))
                         .requireJson();
             } else if (rollbackRegion != null) {
-                JsonNode started = target.execute(RestRequest.create("POST", getPath() + "/_rollback"))
+                JsonNode started = target.execute(RestRequest.create("POST", formatRollbackPath("")))
                         .requireJson();
                 display.printMessage("returning " + indexName + " to its previous layout, as generation "
                         + started.path("generation"));
@@ -196,7 +197,7 @@ final class RebuildCommand implements Callable<Integer> {
     private void rollBackRegion(RestTarget target, LiveDisplay display, String region)
             throws IOException, InterruptedException {
         int generation = target.executeWithRetries(
-                        RestRequest.create("POST", getPath() + "/_rollback" + formatRegionQuery(region)), RETRY_TIMEOUT)
+                        RestRequest.create("POST", formatRollbackPath(region)), RETRY_TIMEOUT)
                 .requireJson()
                 .required("generation")
                 .asInt();
@@ -223,6 +224,14 @@ final class RebuildCommand implements Callable<Integer> {
             Thread.sleep(POLL_INTERVAL);
         }
         display.printMessage("generation " + generation + " is active in " + region);
+    }
+
+    private String formatRollbackPath(String region) {
+        String path = getPath() + "/_rollback" + formatRegionQuery(region);
+        return confirmedFields.isEmpty()
+                ? path
+                : path + (region.isEmpty() ? "?" : "&") + RebuildOptions.CONFIRMED_FIELDS_KEY + "="
+                        + RestRequest.encodeSegment(String.join(",", confirmedFields));
     }
 
     private static String formatRegionQuery(String region) {
@@ -271,8 +280,10 @@ final class RebuildCommand implements Callable<Integer> {
         if (replicaCount != null) {
             body.withObjectProperty("settings").put("number_of_replicas", replicaCount);
         }
-        confirmedFields.forEach(field ->
-                body.withArrayProperty(RebuildOptions.CONFIRMED_FIELDS_KEY).add(field));
+        if (rollbackRegion == null) {
+            confirmedFields.forEach(field ->
+                    body.withArrayProperty(RebuildOptions.CONFIRMED_FIELDS_KEY).add(field));
+        }
         if (source != null) {
             body.put("source", source);
         }

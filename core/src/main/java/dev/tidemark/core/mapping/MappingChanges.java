@@ -155,16 +155,22 @@ public final class MappingChanges {
         if (templates != null) {
             addLostTemplateCopies(templates, previous, next, changes);
         }
+        List<String> exposedPatterns = listExposedPatterns(previous, next);
+        if (!exposedPatterns.isEmpty()) {
+            changes.put(StoredDocuments.SOURCE_FIELD, "exposes the hidden fields " + exposedPatterns);
+        }
+        return changes;
+    }
+
+    /** Returns the patterns of fields that the {@code _source} filter of {@code previous} hides, and that of {@code next} may not. */
+    public static List<String> listExposedPatterns(Schema previous, Schema next) {
         List<String> exposedPatterns = listUncoveredPatterns(previous.getSourceExcludes(), next.getSourceExcludes());
         if (exposedPatterns.isEmpty() && !previous.getSourceIncludes().isEmpty()) {
             exposedPatterns = listUncoveredPatterns(
                     next.getSourceIncludes().isEmpty() ? List.of("*") : next.getSourceIncludes(),
                     previous.getSourceIncludes());
         }
-        if (!exposedPatterns.isEmpty()) {
-            changes.put(StoredDocuments.SOURCE_FIELD, "exposes the hidden fields " + exposedPatterns);
-        }
-        return changes;
+        return exposedPatterns;
     }
 
     /** Returns those of {@code patterns} that may select a path which {@code others} do not. A pattern also selects the paths below its matches. */

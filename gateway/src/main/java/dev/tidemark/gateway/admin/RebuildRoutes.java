@@ -5,6 +5,7 @@ import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
@@ -50,7 +51,7 @@ public final class RebuildRoutes {
                 Route.of(
                         "POST /{index}/_rebuild/_rollback",
                         Access.ADMIN,
-                        Route.addParameters(TIMEOUT_PARAMETERS, "region"),
+                        Route.addParameters(TIMEOUT_PARAMETERS, "region", RebuildOptions.CONFIRMED_FIELDS_KEY),
                         this::rollBackRebuild),
                 Route.of(
                         "DELETE /{index}/_rebuild/_previous",
@@ -75,12 +76,18 @@ public final class RebuildRoutes {
 
     private CompletableFuture<RestResponse> rollBackRebuild(RestRequest request) {
         String region = request.getParameters().get("region");
+        boolean confirmsSourceChange = request.getParameter(
+                RebuildOptions.CONFIRMED_FIELDS_KEY,
+                names -> List.of(names.split(",", -1)).contains(StoredDocuments.SOURCE_FIELD),
+                false);
         return region == null
                 ? changeGeneration(
-                        request, new RollBackRebuildRequest(request.getIndexName()), IndexMetadata::getTargetGeneration)
+                        request,
+                        new RollBackRebuildRequest(request.getIndexName(), confirmsSourceChange),
+                        IndexMetadata::getTargetGeneration)
                 : changeGeneration(
                         request,
-                        new RollBackRegionRequest(request.getIndexName(), region),
+                        new RollBackRegionRequest(request.getIndexName(), region, confirmsSourceChange),
                         index -> index.getActiveGeneration(region));
     }
 

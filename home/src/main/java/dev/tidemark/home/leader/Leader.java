@@ -35,6 +35,7 @@ import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.MembershipEditor;
+import dev.tidemark.home.catalog.RollbackCheck;
 import dev.tidemark.home.config.HomeSettings;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.flow.FlowControl;
@@ -168,13 +169,16 @@ final class Leader {
             case BeginRebuildRequest request -> catalogService.prepareRebuild(request);
             case DeleteIndexRequest(String name) -> completedFuture(editor -> editor.deleteIndex(name));
             case AbortRebuildRequest(String name) -> completedFuture(editor -> editor.abortRebuild(name));
-            case RollBackRebuildRequest(String name) -> completedFuture(editor -> editor.rollBackRebuild(name));
+            case RollBackRebuildRequest(String name, boolean confirmed) ->
+                completedFuture(editor -> new RollbackCheck(name, null, confirmed)
+                        .checkRollback(editor.catalog(), editor.rollBackRebuild(name)));
             case ReleaseGenerationRequest(String name) ->
                 completedFuture(editor -> editor.releaseRetainedGeneration(name));
             case AllowCutoverRequest request ->
                 completedFuture(editor -> editor.allowCutover(request.indexName(), request.region()));
-            case RollBackRegionRequest(String name, String region) ->
-                completedFuture(editor -> rebuilds.rollBackRegion(editor, name, region));
+            case RollBackRegionRequest(String name, String region, boolean confirmed) ->
+                completedFuture(editor -> new RollbackCheck(name, region, confirmed)
+                        .checkRollback(editor.catalog(), rebuilds.rollBackRegion(editor, name, region)));
             case UpdateAliasesRequest(var actions) ->
                 completedFuture(editor -> AliasEditor.applyActions(editor.catalog(), editor.seqNo(), actions));
             case ReseedRequest _ ->

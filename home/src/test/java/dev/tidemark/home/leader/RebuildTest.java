@@ -527,6 +527,26 @@ class RebuildTest {
         assertThat(getIndex().generations()).extracting(Generation::number).containsExactly(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requiresAConfirmationForARollbackThatExposesHiddenFields(boolean singleRegion) {
+        Generation previous = getIndex().getTargetGeneration();
+        beginRebuild("{'keep_previous':'1h','mappings':{'_source':{'excludes':['seller_email']}}}");
+        List.of("us", "eu").forEach(this::reportReady);
+        reportGeneration("eu", previous, (shard, _) -> createCurrentReplica(shard));
+
+        assertFailure(
+                singleRegion ? new RollBackRegionRequest(INDEX_NAME, "eu") : new RollBackRebuildRequest(INDEX_NAME),
+                400);
+
+        home.call(
+                singleRegion
+                        ? new RollBackRegionRequest(INDEX_NAME, "eu", true)
+                        : new RollBackRebuildRequest(INDEX_NAME, true));
+        assertThat(getIndex().findGeneration(previous.number()).orElseThrow().publicNumber())
+                .isEqualTo(3);
+    }
+
     @Test
     void rejectsMalformedRequests() {
         for (String body : List.of(
