@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the items of one bulk to home in bounded sub-batches, one at a time, so that they execute in order. */
 final class BulkExecution {
@@ -34,7 +35,9 @@ final class BulkExecution {
     private final Executor workers;
     private final WriteOptions options;
     private final List<WriteResult> results;
-    private boolean stopped;
+
+    /** The result of each remaining item, once the bulk has stopped. */
+    private @Nullable WriteResult unsentResult;
 
     BulkExecution(
             RestRequest request,
@@ -59,7 +62,7 @@ final class BulkExecution {
                 end < items.size() && subBatch.size() < MAX_SUB_BATCH_ITEMS && subBatchBytes < MAX_SUB_BATCH_BYTES;
                 end++) {
             WriteItem item = items.get(end);
-            if (item.error() == null && !stopped) {
+            if (item.error() == null && unsentResult == null) {
                 WriteOperation operation = item.toOperation(request.getBody());
                 subBatch.add(operation);
                 subBatchBytes += operation.body().length + operation.id().length();
@@ -109,11 +112,18 @@ final class BulkExecution {
             if (error != null) {
                 results.add(WriteResult.ofFailure(error));
             } else {
-                results.add(subBatchResults.isEmpty() ? NOT_SENT : subBatchResults.get(next++));
+                results.add(unsentResult != null ? unsentResult : subBatchResults.get(next++));
             }
         }
         // A sub-batch with an unknown outcome may still be in transit, and could execute after a later one.
-        stopped =
-                request.isDisconnected() || subBatchResults.stream().anyMatch(result -> result.getHttpStatus() >= 429);
+        if (request.isDisconnected() || subBatchResults.stream().anyMatch(result -> result.getHttpStatus() >= 429)) {
+            unsentResult = NOT_SENT;
+        } else if (subBatchEnd < items.size()) {
+            try {
+                request.authorizeRequest();
+            } catch (ApiException e) {
+                unsentResult = WriteResult.ofFailure(e.toError());
+            }
+        }
     }
 }

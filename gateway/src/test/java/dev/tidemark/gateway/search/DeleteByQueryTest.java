@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,6 +131,23 @@ class DeleteByQueryTest {
                 "{'query': {'ids': {'values': ['1']}}}");
         assertThat(response.status()).isEqualTo(504);
         assertThat(response.getText()).contains("saved up to seq_no");
+    }
+
+    @Test
+    void stopsABulkOfDeletesWhenItsKeyIsRevoked() throws IOException {
+        server.deleteHook = server::revokeWriteKey;
+        String body = IntStream.rangeClosed(1, DOCUMENT_COUNT)
+                .mapToObj("{'delete': {'_id': '%d'}}\n"::formatted)
+                .collect(Collectors.joining());
+
+        JsonNode items =
+                server.sendPost(Access.WRITE, "/items/_bulk", body).parseJson().required("items");
+
+        assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 2000);
+        assertThat(items.valueStream()
+                        .skip(2000)
+                        .map(item -> item.at("/delete/status").asInt()))
+                .containsOnly(401);
     }
 
     @Test
