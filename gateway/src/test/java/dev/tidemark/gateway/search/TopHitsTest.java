@@ -115,6 +115,25 @@ class TopHitsTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'range': {'field': 'n', 'missing': 0.5, 'ranges': [{'to': 0}, {'from': 0}]} | 1,234
+            'terms': {'field': 'n', 'missing': 0.5} | 1,2,4,3
+            """)
+    void returnsTheDocumentsOfIntegersThatAreReadAsDoubles(String aggregation, String expectedIds) throws IOException {
+        try (SmallIndex numbers = new SmallIndex(
+                "'number_of_shards': 1",
+                "'n': {'type': 'long'}",
+                "{'n': -1}",
+                "{'n': 0}",
+                "{'n': 9007199254740993}",
+                "{}")) {
+            assertThat(joinIds(
+                            numbers.executeSearch(SEARCH.formatted(aggregation)).at("/aggregations/a/buckets")))
+                    .isEqualTo(expectedIds);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 5})
     void collapsesLongRunsWithinTheMemoryOfOneRound(int from) throws IOException {
         List<String> sources = IntStream.range(0, 20_000)

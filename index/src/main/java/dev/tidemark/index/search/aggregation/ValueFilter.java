@@ -48,11 +48,13 @@ final class ValueFilter {
         long first = Math.max(minimum, lowestValue);
         long last = Math.min(maximum, highestValue);
         if (input.type() != input.storedType()) {
-            alternatives.add(
-                    new ValueFilter(new NumericValues(input.fieldName(), input.storedType(), input.dateMath(), null))
-                            .addRange((long) Math.ceil(input.type().decodeDouble(first)), (long)
-                                    Math.floor(input.type().decodeDouble(last)))
-                            .createQuery());
+            alternatives.add(new ValueFilter(
+                            new NumericValues(input.fieldName(), input.storedType(), input.dateMath(), null))
+                    .addEqualValues(Long.MIN_VALUE, Long.MAX_VALUE, value -> {
+                        long converted = input.type().encodeDouble((double) value);
+                        return converted < first ? -1 : converted > last ? 1 : 0;
+                    })
+                    .createQuery());
             return this;
         }
         ObjectNode bounds = Json.MAPPER
