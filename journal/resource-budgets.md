@@ -10,7 +10,7 @@ added up to about 175% of 4 GB. They are now one table, scaled to 90%.
 | --- | --- |
 | Scale every pool alike | A gateway beside other roles in 1 GB would have no room for the largest request. |
 | Scale only the index node's pools | The gateway's 30%, which is rarely in use, would leave them almost nothing. |
-| **Scale the part of each large pool above 256 MB** (chosen) | The sum fits from about 3 GB of heap with all roles. Smaller heaps stay overcommitted. |
+| **Scale the part of each large pool above 256 MB** (chosen) | The sum fits from about 3 GB of heap with all roles. [Base sizes](bugs/045-heap-overcommit.md#the-pools) later made it fit from 1 GB. |
 
 The small queues and process-wide caches keep their sizes, and only count toward the sum. Received batches had an eighth, but a shard
 never takes over 16 MB, so they now have 3%. No pool lends to another. This is arithmetic: no run filled every pool at once.

@@ -19,9 +19,26 @@ figure is from one run.
 **Cost:** Under this overload, on five cores, nearly all large pages get 429, and the admitted bulks outlast the script's
 client timeout of 20 s.
 
-**Rejected:** Scaling the pools to fit 1 GB leaves the gateway no room for a request of the documented size. The heap in use
+**Rejected:** Scaling all pools alike to fit 1 GB leaves the gateway no room for a request of the documented size. The heap in use
 after a young collection includes old garbage, and would refuse requests on healthy nodes.
 
-**What remains:** The pools of a node with all roles still fit only from about 3 GB. The refusal reacts to a full collection
-and shrinks no cache or indexing buffer, so it does not prove that a smaller heap suffices.
-`HeapBudgetTest.poolsOfAllRolesAreExpectedNotToFitOneGigabyte` is the expected failure.
+## The pools
+
+After that fix, the pools of all roles still fitted only from about 3 GB. Each now has a base size for 1 GB, and grows linearly to its former
+size at 4 GB, from where nothing changes. The base sizes add up to 921 MB. Those that decide whether a request is accepted at all are not reduced:
+256 MB for HTTP bodies, one permit of 150 MB for large reads, and 64 MB of term numberings, whose overflow counts against `search.max_fetch_bytes`.
+Nor are the write receipts.
+
+| MB of 1 GB, with all roles | before | after |
+| --- | --- | --- |
+| Search cache; term keys and hashes | 256; 48 | 48; 8 |
+| Backfill buffers; live buffers; received batches | 205; 128; 31 | 32; 64; 16 |
+| Pending, recent and prepared writes; the store's queue | 128, 48, 64; 64 | 64, 32, 16; 24 |
+| Raft's cache and index | 64, 102 | 32, 51 |
+| Replay cache; points in time | 32; 32 | 16; 16 |
+
+`HeapBudgetTest.poolsOfAllRolesFitEveryHeapFromOneGigabyte` replaces the expected failure. This is arithmetic: no run has filled every pool at once. The
+transport's queues are in no pool, so `HeapPressure` stays.
+
+**Cost:** Below 4 GB, caches are smaller, backfills flush more often, writes get 429 earlier, and a follower's Raft log is kept for fewer entries. The
+fixed pools shrink on nodes with one role too, because they are constants of the process. Speed was not measured.

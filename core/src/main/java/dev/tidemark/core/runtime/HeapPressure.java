@@ -14,8 +14,8 @@ import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
 
 /**
- * Refuses large requests while the heap is nearly full of live objects, because the pools of a {@link HeapBudget} exceed a
- * small heap. Only a full collection counts: any other leaves garbage behind. Thread-safe.
+ * Refuses large requests while the heap is nearly full of live objects, because the pools of a {@link HeapBudget} omit the
+ * transport's queues, and can exceed a heap under 1 GB. Only a full collection counts: any other leaves garbage behind. Thread-safe.
  */
 public final class HeapPressure {
     /** Refuses nothing before {@link #startMonitoring}. */

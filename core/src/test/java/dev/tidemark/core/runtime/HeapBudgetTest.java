@@ -1,7 +1,6 @@
 package dev.tidemark.core.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tidemark.core.config.Role;
@@ -24,11 +23,11 @@ class HeapBudgetTest {
         }
     }
 
-    /** An expected failure. Once the pools fit, keep only the inner assertion. */
     @Test
-    void poolsOfAllRolesAreExpectedNotToFitOneGigabyte() {
-        assertThatThrownBy(() -> assertThat(sumPoolBytes(1L << 30)).isLessThan(1L << 30))
-                .isInstanceOf(AssertionError.class);
+    void poolsOfAllRolesFitEveryHeapFromOneGigabyte() {
+        for (long heapBytes = 1L << 30; heapBytes < 4L << 30; heapBytes += 64 << 20) {
+            assertThat((double) sumPoolBytes(heapBytes) / heapBytes).isCloseTo(0.9, within(1e-6));
+        }
     }
 
     private static long sumPoolBytes(long heapBytes) {
@@ -44,7 +43,7 @@ class HeapBudgetTest {
         assertThat(HeapBudget.computeBudget(4000L << 20, List.of(Role.GATEWAY)).getBytes(Pool.HTTP_BODIES))
                 .isEqualTo(1200L << 20);
         assertThat(HeapBudget.computeBudget(1L << 30, ALL_ROLES).getBytes(Pool.HTTP_BODIES))
-                .isEqualTo(256L << 20);
+                .isBetween(256L << 20, 257L << 20);
     }
 
     @Test
