@@ -18,7 +18,7 @@ public interface Endpoint {
     void send(Address destination, Lane lane, Message message);
 
     /**
-     * Sends {@code request}; the response returns on the same lane and route. The future completes on an I/O thread.
+     * Sends {@code request}; the response returns on the same lane and route. The future completes on a transport thread.
      * It fails with the handler's {@code ApiException} (status 500 for any other exception), or with {@link
      * CallException} after {@code timeout}, or as soon as the connection to the first hop is lost or a full queue
      * drops the response.

@@ -29,6 +29,9 @@ final class WriteForwarder {
     private static final int MAX_COALESCING_STEP_COUNT = 4;
     private static final int MAX_COALESCED_BYTES = 256 * 1024;
 
+    /** Home answers the writes of a request together, and the analysis of a larger document can take seconds. */
+    private static final int MAX_COALESCED_BODY_BYTES = 8 * 1024;
+
     private final WriteSender sender;
     private final EventLoop loop;
     private final Duration defaultTimeout;
@@ -72,11 +75,13 @@ final class WriteForwarder {
     }
 
     /**
-     * Sends {@code operation} together with other single writes, unless it has a timeout of its own or forces a
-     * refresh.
+     * Sends {@code operation} together with other single writes, unless it is large, has a timeout of its own or
+     * forces a refresh.
      */
     CompletableFuture<WriteResult> sendOperation(WriteOperation operation, WriteOptions options) {
-        if (options.forcesRefresh() || !options.timeout().equals(defaultTimeout)) {
+        if (operation.body().length > MAX_COALESCED_BODY_BYTES
+                || options.forcesRefresh()
+                || !options.timeout().equals(defaultTimeout)) {
             return sendOperations(List.of(operation), options).thenApply(List::getFirst);
         }
         CompletableFuture<WriteResult> result = new CompletableFuture<>();

@@ -57,6 +57,7 @@ public final class NettyTransport implements AutoCloseable {
     private final ThreadWatchdog watchdog;
     private final Connections connections;
     private final PendingCalls pendingCalls;
+    private final LargeResponseDecoder responseDecoder;
     private final ChannelFaults channelFaults;
     private final Counter droppedMessages;
     private final MeterRegistry metrics;
@@ -71,6 +72,7 @@ public final class NettyTransport implements AutoCloseable {
                 Sockets.createEventLoopGroup("transport-control", 1),
                 Sockets.createEventLoopGroup("transport", dataThreadCount));
         pendingCalls = new PendingCalls(threads.data(), settings.get(CoreSettings.TIMER_SCALE));
+        responseDecoder = new LargeResponseDecoder(dataThreadCount);
         channelFaults = new ChannelFaults(settings, threads.data());
         this.metrics = metrics;
         droppedMessages = metrics.counter("tidemark.transport.dropped.messages");
@@ -112,6 +114,7 @@ public final class NettyTransport implements AutoCloseable {
         Future<?> controlStopped = threads.control().shutdownGracefully(0, 1, TimeUnit.SECONDS);
         threads.data().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
         controlStopped.awaitUninterruptibly(2, TimeUnit.SECONDS);
+        responseDecoder.close();
         pendingCalls.close();
     }
 
@@ -179,7 +182,11 @@ public final class NettyTransport implements AutoCloseable {
                 getInbox(frame.destinationRole()).deliverFrame(frame, lane, this::countDrop);
             case REQUEST ->
                 getInbox(frame.destinationRole()).deliverFrame(frame, lane, new FrameResponder(frame, lane, arrival));
-            default -> completeCall(frame);
+            default -> {
+                if (arrival == null || !responseDecoder.trySubmit(arrival, frame, () -> completeCall(frame))) {
+                    completeCall(frame);
+                }
+            }
         }
     }
 

@@ -1,0 +1,70 @@
+package dev.tidemark.gateway.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.home.api.LeaderTimestamp;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResponse;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.api.WriteSender;
+import dev.tidemark.simulator.SimulatedNetwork;
+import dev.tidemark.simulator.Simulation;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WriteForwarderTest implements HomeClient {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final List<List<String>> idsByRequest = new ArrayList<>();
+
+    @Test
+    void sendsALargeDocumentApartFromOtherSingleWrites() {
+        Simulation simulation = new Simulation(1);
+        Topology topology = new Topology(
+                "us", List.of(new NodeSpec("eu-1", "eu", List.of(Role.GATEWAY), "127.0.0.1", 1, 0, 0, Map.of())));
+        RoleContext context =
+                new SimulatedNetwork(simulation, topology).startRole("eu-1", Role.GATEWAY, Settings.DEFAULTS);
+        WriteForwarder forwarder = new WriteForwarder(new WriteSender(context, this), context.loop(), TIMEOUT);
+
+        for (String id : List.of("first", "second", "large", "third")) {
+            byte[] body = new byte[id.equals("large") ? 10_000 : 1000];
+            var _ = forwarder.sendOperation(
+                    new WriteOperation(WriteOperation.Type.INDEX, "items", id, body, null),
+                    new WriteOptions(WriteOptions.Refresh.FALSE, TIMEOUT));
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(idsByRequest)
+                .containsExactlyInAnyOrder(List.of("first"), List.of("large"), List.of("second", "third"));
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+        List<String> ids = ((WriteRequest) request)
+                .operations().stream().map(WriteOperation::id).toList();
+        if (!ids.isEmpty()) {
+            idsByRequest.add(ids);
+        }
+        List<WriteResult> results = ids.stream()
+                .map(_ -> new WriteResult(WriteResult.Outcome.CREATED, 1, 1, null))
+                .toList();
+        return CompletableFuture.completedFuture(
+                request.getResponseType().cast(new WriteResponse(results, new LeaderTimestamp(1, 0, 0))));
+    }
+
+    @Override
+    public void setRouteToHome(List<String> via) {}
+}
