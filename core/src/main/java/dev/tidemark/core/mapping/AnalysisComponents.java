@@ -31,6 +31,7 @@ import org.apache.lucene.analysis.miscellaneous.TrimFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
+import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.th.ThaiTokenizer;
 
@@ -45,6 +46,13 @@ final class AnalysisComponents {
     private static final int UNIQUE_WEIGHT = 12;
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[\\\\ntr])");
+
+    /**
+     * The beginning of a tag such as {@code <styled-text>}. Lucene 10.6 takes it for {@code <style>} or {@code <script>}, and drops the text after
+     * it, unless its first letter is removed. The first alternative leaves CDATA sections unchanged.
+     */
+    private static final Pattern MISREAD_TAG_START = Pattern.compile(
+            "(?is)(<!\\[CDATA\\[.*?(?:]]>|\\z))|(<\\s*+)s(?=(?:cript|tyle)[^\\p{IsWhite_Space}/<>][^<>]*+>)");
 
     /** A tokenizer, with the most tokens that it emits for one character. */
     record Source(Supplier<Tokenizer> factory, double maxExpansion) {
@@ -137,11 +145,14 @@ final class AnalysisComponents {
         return definition.getInt("max_token_length", MAX_TOKEN_LENGTH, 1, MAX_TOKEN_LENGTH);
     }
 
-    static Filter<Reader> createCharacterFilter(JsonObjectReader definition) {
+    static Filter<Reader> createCharacterFilter(JsonObjectReader definition, int indexingVersion) {
         return switch (definition.getChoice("type", "html_strip", "mapping", "pattern_replace")) {
             case "html_strip" ->
                 new Filter<Reader>(input -> new HTMLStripCharFilter(new CheckedCharFilter(
-                                input, text -> AnalysisBudget.getCurrent().chargeSteps(HtmlScanCost.countSteps(text)))))
+                                indexingVersion >= 3
+                                        ? new PatternReplaceCharFilter(MISREAD_TAG_START, "$1$2", input)
+                                        : input,
+                                text -> AnalysisBudget.getCurrent().chargeSteps(HtmlScanCost.countSteps(text)))))
                         .withWeight(HTML_STRIP_WEIGHT);
             case "mapping" -> createMappingFilter(definition);
             default -> new BoundedPattern(definition).createCharacterFilter();

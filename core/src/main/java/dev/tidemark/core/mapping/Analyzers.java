@@ -72,8 +72,7 @@ public final class Analyzers {
         reader.listProperties("tokenizer")
                 .forEach(entry -> createComponent("tokenizer", entry.getKey(), AnalysisComponents::createTokenizer));
         reader.listProperties("char_filter")
-                .forEach(entry ->
-                        createComponent("char_filter", entry.getKey(), AnalysisComponents::createCharacterFilter));
+                .forEach(entry -> createComponent("char_filter", entry.getKey(), this::createCharacterFilter));
         reader.listProperties("filter")
                 .forEach(entry ->
                         createChain(List.of(), AnalysisComponents.Source.KEYWORD, List.of(entry.getKey()), false));
@@ -177,6 +176,10 @@ public final class Analyzers {
         return expanded;
     }
 
+    private Filter<Reader> createCharacterFilter(JsonObjectReader definition) {
+        return AnalysisComponents.createCharacterFilter(definition, indexingVersion);
+    }
+
     /** Returns whether a rule of version 3 applies, and records that the definitions depend on it. */
     private boolean selectVersion3Rule() {
         differsInVersion3 = true;
@@ -267,7 +270,7 @@ public final class Analyzers {
             boolean isNormalizer) {
         List<Filter<Reader>> characterFilters = characterFilterNames.stream()
                 .map(name -> characterFiltersByName.computeIfAbsent(
-                        name, _ -> createComponent("char_filter", name, AnalysisComponents::createCharacterFilter)))
+                        name, _ -> createComponent("char_filter", name, this::createCharacterFilter)))
                 .toList();
         List<Filter<TokenStream>> filters = new ArrayList<>();
         List<Filter<TokenStream>> normalizingFilters = new ArrayList<>();

@@ -141,7 +141,7 @@ final class MappingParser {
             String name = path.isEmpty() ? property.getKey() : path + "." + property.getKey();
             properties.put(property.getKey(), parseMapping(name, property.getValue(), dynamic));
         }
-        return new ObjectMapping(path, dynamic, reader.getBoolean("enabled", true), properties);
+        return new ObjectMapping(path, dynamic, reader.getBoolean("enabled", true), properties, null);
     }
 
     private Mapping parseMapping(String name, JsonNode definition, Dynamic dynamic) {
@@ -157,7 +157,12 @@ final class MappingParser {
                     throw reader.createError("is [nested], so it is not indexed and does not support [copy_to]");
                 }
                 List.of("properties", "dynamic").forEach(reader::findNode);
-                yield new ObjectMapping(name, Dynamic.NESTED, false, Map.of());
+                yield new ObjectMapping(
+                        name,
+                        Dynamic.NESTED,
+                        false,
+                        Map.of(),
+                        indexingVersion >= 3 ? parseStructure(name, definition, dynamic == Dynamic.STRICT) : null);
             }
             default -> parseField(name, type, reader);
         };
@@ -167,6 +172,20 @@ final class MappingParser {
             throw ApiException.illegalArgument("the mappings have more than " + MAX_FIELD_COUNT + " fields");
         }
         return mapping;
+    }
+
+    /** Returns a mapping of the objects in {@code definition} that indexes nothing. A leaf field is a disabled object, which takes any value. */
+    private static ObjectMapping parseStructure(String name, JsonNode definition, boolean inheritsStrict) {
+        JsonObjectReader reader = new JsonObjectReader(definition, name, ERROR_TYPE);
+        boolean strict =
+                reader.getString("dynamic", inheritsStrict ? "strict" : "false").equals("strict");
+        boolean enabled = List.of("object", "nested").contains(reader.getString("type", "object"))
+                && reader.getBoolean("enabled", true);
+        Map<String, Mapping> properties = new HashMap<>();
+        reader.listProperties("properties")
+                .forEach(property -> properties.put(
+                        property.getKey(), parseStructure(property.getKey(), property.getValue(), strict)));
+        return new ObjectMapping(name, strict ? Dynamic.STRICT : Dynamic.FALSE, enabled, Map.copyOf(properties), null);
     }
 
     private FieldMapping parseField(String name, String type, JsonObjectReader reader) {

@@ -1,13 +1,20 @@
 package dev.tidemark.core.mapping;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root of a mapping, or an object field.
  *
- * @param enabled false if the object's content is kept in {@code _source} without being read
+ * @param enabled false if the object's content is kept in {@code _source} without being indexed
+ * @param nestedStructure the names and objects against which the content of a {@code nested} field is validated, if it is
  */
-public record ObjectMapping(String name, Dynamic dynamic, boolean enabled, Map<String, Mapping> properties)
+public record ObjectMapping(
+        String name,
+        Dynamic dynamic,
+        boolean enabled,
+        Map<String, Mapping> properties,
+        @Nullable ObjectMapping nestedStructure)
         implements Mapping {
     /** The treatment of a field that the mapping lacks. It is never indexed. */
     public enum Dynamic {

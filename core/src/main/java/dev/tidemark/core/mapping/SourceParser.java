@@ -140,7 +140,9 @@ final class SourceParser {
         if (token.isStructStart() && parser.streamReadContext().getNestingDepth() > maxDepth) {
             throw createError(id, "the source is nested deeper than [limits.max_nesting_depth] of " + maxDepth);
         }
-        if (mapping instanceof GeoPointMapping field && token.isStructStart()) {
+        if (mapping instanceof ObjectMapping object && object.nestedStructure() != null) {
+            parseValue(object.nestedStructure());
+        } else if (mapping instanceof GeoPointMapping field && token.isStructStart()) {
             parsePoints(field);
         } else if (token == JsonToken.START_ARRAY) {
             while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -168,7 +170,8 @@ final class SourceParser {
     /** Resolves {@code name}, which may be a dotted path, and returns null if its value is not indexed. */
     private @Nullable Mapping findProperty(ObjectMapping object, String name) {
         if (!object.enabled()) {
-            return null;
+            ObjectMapping structure = object.nestedStructure();
+            return structure == null ? null : findProperty(structure, name);
         }
         Mapping mapping = object.properties().get(name);
         if (mapping != null) {

@@ -153,6 +153,43 @@ class IndexingVersionTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'n': [{'shop': 'a', 'point': {'lat': 1, 'lon': 2}, 'open': {'any': 1}}, null]}; ``
+            {'n.shop': 'a'}; ``
+            {'n': 'a'}; f=rejected
+            {'n': {'open': [1]}}; f=rejected
+            {'n': [{'other': 1}]}; f=rejected
+            {'n.other': 1}; f=rejected
+            """)
+    void validatesTheStructureOfANestedFieldInVersion3(String value, String expectedInVersion3) throws IOException {
+        String properties = """
+                {'o': {'dynamic': 'strict', 'properties': {'n': {'type': 'nested', 'properties': {
+                  'shop': {'type': 'keyword'}, 'point': {'type': 'geo_point'}, 'open': {'type': 'nested', 'dynamic': true}}}}}}""";
+        String source = "{'o': " + value + "}";
+        assertThat(describeValues(createSchema("{}", properties, 2), source)).isEmpty();
+        assertThat(describeValues(createSchema("{}", properties, 3), source)).isEqualTo(expectedInVersion3);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            a <Styled> coat; f=a; f=a f=coat
+            a <script-tag id=1>wool</script-tag> coat; f=a; f=a f=wool f=coat
+            a <style media=all>b</style> <script>c</script> coat; f=a f=coat; f=a f=coat
+            a <styled coat; f=a f=styled f=coat; f=a f=styled f=coat
+            <![CDATA[<styled>]]>; f=styled; f=styled
+            """)
+    void keepsTheTextAfterAnUnknownTagInVersion3(String text, String expectedInVersion2, String expectedInVersion3)
+            throws IOException {
+        String analysis = "{'analyzer': {'default': {'tokenizer': 'standard', 'char_filter': 'html_strip'}}}";
+        String properties = "{'f': {'type': 'text'}}";
+        String source = "{'f': '" + text + "'}";
+        assertThat(describeValues(createSchema(analysis, properties, 2), source))
+                .isEqualTo(expectedInVersion2);
+        assertThat(describeValues(createSchema(analysis, properties, 3), source))
+                .isEqualTo(expectedInVersion3);
+    }
+
+    @ParameterizedTest
     @CsvSource({"default, 1, default", "default, 2, default_search", "english, 1, english", "english, 2, default_search"
     })
     void selectsTheSearchAnalyzer(String fieldAnalyzer, int indexingVersion, String expectedAnalyzer) {
