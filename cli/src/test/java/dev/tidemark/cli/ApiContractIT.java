@@ -367,6 +367,15 @@ class ApiContractIT {
                 .isEmpty();
         assertThat(fetchJson(200, "GET /_replication", "").required("regions").propertyNames())
                 .containsExactlyElementsOf(cluster.listRegions());
-        assertThat(sendRequest(200, "GET /metrics", "").body()).asString().contains("tidemark_http_requests_seconds");
+        assertThat(sendRequest(200, "GET /metrics", "").body())
+                .asString()
+                .contains("tidemark_http_requests_seconds", "tidemark_verify_inconsistent_replicas_total");
+        assertThat(sendRequest(200, "GET /metrics?node=" + TestCluster.HOME + "-1", "")
+                        .body())
+                .asString()
+                .contains(
+                        "tidemark_home_store_corruptions_total",
+                        "tidemark_raft_failures_total",
+                        "tidemark_raft_checkpoint_received_bytes_total");
     }
 }

@@ -20,6 +20,7 @@ import dev.tidemark.home.store.RocksLibrary;
 import dev.tidemark.home.store.StoreScrubber;
 import dev.tidemark.home.verify.HomeVerifyService;
 import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -44,6 +45,7 @@ public final class HomeRole implements AutoCloseable {
     private static final Duration CHANNEL_SYNC_TIMEOUT = Duration.ofSeconds(10);
 
     private final RoleContext context;
+    private final Counter corruptionCounter;
     private final int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 2, 12);
     private final SecureRandom random = new SecureRandom();
     private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
@@ -60,6 +62,7 @@ public final class HomeRole implements AutoCloseable {
 
     private HomeRole(RoleContext context, Path directory) {
         this.context = context;
+        corruptionCounter = context.metrics().counter("tidemark.home.store.corruptions");
         sequencerLoop = new ThreadEventLoop("home-sequencer", context.settings().get(CoreSettings.TIMER_SCALE));
         context.endpoint().watchLoop(sequencerLoop);
         workers = createWorkers("home-worker-");
@@ -145,7 +148,7 @@ public final class HomeRole implements AutoCloseable {
 
     private void rejoinAfterCorruption(String reason) {
         LOG.error("{}; this node restores the store from another log node", reason);
-        context.metrics().counter("tidemark.home.store.corruptions").increment();
+        corruptionCounter.increment();
         log.thenAccept(started -> started.rejoinAsEmpty(reason));
     }
 

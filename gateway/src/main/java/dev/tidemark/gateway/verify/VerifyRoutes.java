@@ -35,6 +35,7 @@ public final class VerifyRoutes implements AutoCloseable {
     public VerifyRoutes(RoleContext context, HomeClient home) {
         this.context = context;
         this.home = home;
+        VerifyTask.registerInconsistencyCounter(context);
     }
 
     public List<Route> listRoutes() {

@@ -6,6 +6,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.index.verify.ReplicaVerifyProtocol.ReplicaDiscardRequest;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -74,6 +75,10 @@ final class VerifyTask {
         return completion;
     }
 
+    static Counter registerInconsistencyCounter(RoleContext context) {
+        return context.metrics().counter("tidemark.verify.inconsistent.replicas");
+    }
+
     private void runTask(boolean repair) {
         try {
             compareReplicas();
@@ -83,7 +88,7 @@ final class VerifyTask {
                     .toList();
             inconsistent.forEach(
                     target -> LOG.error("Index [{}] differs from the home store in {}", indexName, target));
-            context.metrics().counter("tidemark.verify.inconsistent.replicas").increment(inconsistent.size());
+            registerInconsistencyCounter(context).increment(inconsistent.size());
             if (repair && !inconsistent.isEmpty()) {
                 repairReplicas(inconsistent);
             }

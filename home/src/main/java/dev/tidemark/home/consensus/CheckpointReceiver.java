@@ -3,6 +3,7 @@ package dev.tidemark.home.consensus;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -22,11 +23,13 @@ final class CheckpointReceiver {
     private static final double RESERVED_FRACTION = 0.1;
 
     private final RoleContext context;
+    private final Counter receivedByteCounter;
     private final StateMachineDriver driver;
     private final Set<String> triedSources = new HashSet<>();
 
     CheckpointReceiver(RoleContext context, StateMachineDriver driver) {
         this.context = context;
+        receivedByteCounter = context.metrics().counter("tidemark.raft.checkpoint.received.bytes");
         this.driver = driver;
     }
 
@@ -40,7 +43,7 @@ final class CheckpointReceiver {
                             new PeerCheckpointReader(context.endpoint(), new Address(sourceNode, Role.LOG), groupId),
                             isCancelled)
                     .copyCheckpoint(directory, (long) (RESERVED_FRACTION * driver.getStoredBytes()));
-            context.metrics().counter("tidemark.raft.checkpoint.received.bytes").increment((double) byteCount);
+            receivedByteCounter.increment((double) byteCount);
             // The checksum of a chunk covers only the transfer. The source may not know that its own file is corrupt.
             LogPosition position = driver.verifyCheckpoint(directory);
             if (position.index() <= driver.getDurablePosition().index()) {

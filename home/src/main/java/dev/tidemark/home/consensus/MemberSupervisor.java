@@ -9,6 +9,7 @@ import dev.tidemark.home.consensus.CheckpointDownload.InsufficientSpaceException
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberWitness.Promises;
 import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -43,6 +44,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private static final Duration MAX_CHECK_AGE = Duration.ofSeconds(5);
 
     private final RoleContext context;
+    private final Counter failureCounter;
     private final LogStorage storage;
     private final MemberIncarnations incarnations;
     private final StateMachineDriver driver;
@@ -80,6 +82,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             StateMachineDriver driver,
             EventLoop downloadLoop) {
         this.context = context;
+        failureCounter = context.metrics().counter("tidemark.raft.failures");
         this.storage = storage;
         this.incarnations = incarnations;
         this.driver = driver;
@@ -445,7 +448,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             discardData(e);
         } catch (IOException | UncheckedIOException e) {
             LOG.error("the log in {} failed, and is reopened: {}", storage.getRatisDirectory(), e.getMessage());
-            context.metrics().counter("tidemark.raft.failures").increment();
+            failureCounter.increment();
             scheduleReopen(RETRY_DELAY);
             if (e instanceof UnreadableFileException readError) {
                 maybeDiscardData(readError);
