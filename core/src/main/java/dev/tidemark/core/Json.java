@@ -2,6 +2,7 @@ package dev.tidemark.core;
 
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -18,6 +19,10 @@ public final class Json {
     /** For JSON that clients send and receive. Rejects duplicate keys, as OpenSearch does. */
     public static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(UNLIMITED_STRINGS)
+                    // A response wraps stored values, which can be as deep as the parser allows.
+                    .streamWriteConstraints(StreamWriteConstraints.builder()
+                            .maxNestingDepth(2 * UNLIMITED_STRINGS.getMaxNestingDepth())
+                            .build())
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .build())
             .build();

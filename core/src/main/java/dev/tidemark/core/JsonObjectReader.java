@@ -14,6 +14,8 @@ import tools.jackson.databind.JsonNode;
  * number or a boolean may be given as a string. Every failure has status 400. Not thread-safe.
  */
 public final class JsonObjectReader {
+    private static final int MAX_SHORT_STRING_LENGTH = 4096;
+
     private final JsonNode object;
     private final String name;
     private final String errorType;
@@ -54,6 +56,15 @@ public final class JsonObjectReader {
     public @Nullable String findString(String key) {
         JsonNode value = findNode(key);
         return value == null ? null : toScalar(key, value);
+    }
+
+    /** Returns a value that is short in any real request, and whose parsing takes memory out of proportion to its length. */
+    public @Nullable String findShortString(String key) {
+        String value = findString(key);
+        if (value != null && value.length() > MAX_SHORT_STRING_LENGTH) {
+            throw createError("parameter [" + key + "] has more than " + MAX_SHORT_STRING_LENGTH + " characters");
+        }
+        return value;
     }
 
     public String getString(String key) {

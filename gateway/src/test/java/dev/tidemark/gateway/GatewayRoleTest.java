@@ -331,6 +331,27 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     }
 
     @Test
+    void removesTheByteOrderMarkOfASource() throws Exception {
+        for (var request : Map.of(
+                        "PUT /items/_doc/1", "\uFEFF{}", "POST /items/_bulk", "{\"index\":{\"_id\":\"1\"}}\n\uFEFF{}\n")
+                .entrySet()) {
+            connection.sendRequest(request.getKey(), request.getValue());
+            HomeCall call = homeCalls.take();
+            assertThat(call.getOperations().getFirst().body()).asString().isEqualTo("{}");
+            call.saveOperations();
+            connection.readResponse();
+        }
+    }
+
+    @Test
+    void refusesAnOversizedSettingWithoutCallingHome() throws IOException {
+        String body = "{\"persistent\": {\"index.replicas_by_region\": \"" + "eu:1,".repeat(5000) + "eu:1\"}}";
+        assertThat(connection.execute("PUT /_cluster/settings?timeout=1s", body).getText())
+                .contains("more than 16384 characters");
+        assertThat(homeCalls).isEmpty();
+    }
+
+    @Test
     void reportsItsOwnRegionWhileHomeIsUnreachable() throws Exception {
         connection.sendRequest("GET /_replication", "");
         homeCalls.take().response().completeExceptionally(ApiException.unavailable("no leader"));

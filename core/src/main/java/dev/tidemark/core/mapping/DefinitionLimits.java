@@ -15,12 +15,20 @@ final class DefinitionLimits {
     private static final int MAX_SOURCE_PATTERN_COUNT = 1024;
     private static final int MAX_FORMAT_LENGTH = 1000;
 
+    /** Jackson parses 500 levels by default, and responses and exports add some to a definition. */
+    private static final int MAX_JSON_DEPTH = 400;
+
     /** A comment or a control escape of a backslash could hide a bracket from {@link BoundedPattern}. */
     private static final Pattern UNSUPPORTED_SYNTAX = Pattern.compile("\\(\\?[a-wyzA-Z]*+x|\\\\c\\\\");
 
     private DefinitionLimits() {}
 
     static void checkDefinition(JsonNode settings, JsonNode mappings) {
+        checkCount(
+                "the index definition",
+                Math.max(computeDepth(settings), computeDepth(mappings)),
+                MAX_JSON_DEPTH,
+                "levels of nesting");
         checkAnalysis(settings.path("analysis"));
         checkCount("[index.sort]", settings.at("/sort/field").size(), MAX_SORT_FIELD_COUNT, "fields");
         checkCount(
@@ -61,6 +69,14 @@ final class DefinitionLimits {
         if (path.length() > MAX_PATH_LENGTH) {
             checkCount("the path [" + path.substring(0, 100) + "...]", path.length(), MAX_PATH_LENGTH, "characters");
         }
+    }
+
+    private static int computeDepth(JsonNode node) {
+        int childDepth = 0;
+        for (JsonNode child : node) {
+            childDepth = Math.max(childDepth, computeDepth(child));
+        }
+        return node.isContainer() ? childDepth + 1 : 0;
     }
 
     private static int countNames(JsonNode names) {

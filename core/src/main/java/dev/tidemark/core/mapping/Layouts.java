@@ -64,18 +64,18 @@ public final class Layouts {
         settings.put("number_of_replicas", Integer.toString(replicaCount));
         sortProperties(settings);
 
-        String mappingsJson = previous == null ? "{}" : previous.mappingsJson();
-        if (mappings != null) {
-            int maxDepth = clusterSettings.get(CoreSettings.MAX_NESTING_DEPTH);
-            mappingsJson = MappingParser.normalizeMappings(mappings, maxDepth).toString();
-        }
+        String previousJson = previous == null ? "{}" : previous.mappingsJson();
+        ObjectNode normalizedMappings = mappings == null
+                ? parseObject(previousJson)
+                : MappingParser.normalizeMappings(mappings, clusterSettings.get(CoreSettings.MAX_NESTING_DEPTH));
+        DefinitionLimits.checkDefinition(settings, normalizedMappings);
+        String mappingsJson = mappings == null ? previousJson : normalizedMappings.toString();
         Layout layout =
                 new Layout(shardCount, replicaCount, allowRecreate, settings.toString(), mappingsJson, indexingVersion);
         // UTF-8 cannot represent one, so the other nodes would receive a different layout.
         if (!UnicodeUtil.validUTF16String(layout.settingsJson() + mappingsJson)) {
             throw ApiException.illegalArgument("the index definition contains an unpaired surrogate");
         }
-        DefinitionLimits.checkDefinition(settings, renderMappings(layout));
         AnalysisBudget.callLimited("the index definition", () -> Schema.of(layout));
         return layout;
     }

@@ -47,6 +47,9 @@ public final class Schema {
     /** Flow control absorbs an error of this factor in the cost, so that parsing a source again is not worthwhile. */
     private static final double MAX_IGNORED_WEIGHT = 2;
 
+    /** The longest name or pattern by which a search may refer to fields that are not in the mapping. */
+    private static final int MAX_SEARCHED_NAME_LENGTH = 4096;
+
     private static final SchemaCache CACHE = new SchemaCache();
 
     private final int indexingVersion;
@@ -358,6 +361,7 @@ public final class Schema {
         if (mapping != null) {
             return mapping instanceof FieldMapping field ? field : null;
         }
+        checkNameLength(path);
         ObjectMapping parent = findEnclosingObject(path);
         if (parent.dynamic() == Dynamic.NESTED) {
             throw createQueryError(
@@ -374,6 +378,7 @@ public final class Schema {
 
     /** Throws if {@code pattern}, which has a {@code *}, could select an unmapped field that the mapping asks to add. */
     public void checkPattern(String pattern) {
+        checkNameLength(pattern);
         if (maySelectUnmappedField(pattern, Dynamic.TRUE)) {
             throw createQueryError("pattern [" + pattern
                     + "] could select fields that [dynamic_templates] or [dynamic: true] would add, but only "
@@ -404,6 +409,13 @@ public final class Schema {
                 || fields.stream()
                         .anyMatch(field -> field instanceof NumericMapping numeric
                                 && numeric.getDateFormat().hasLegacyPrefix());
+    }
+
+    private static void checkNameLength(String name) {
+        if (name.length() > MAX_SEARCHED_NAME_LENGTH) {
+            throw createQueryError("field [" + name.substring(0, 100) + "...] has more than " + MAX_SEARCHED_NAME_LENGTH
+                    + " characters");
+        }
     }
 
     private static boolean hasDynamic(ObjectMapping object, Dynamic dynamic) {

@@ -7,12 +7,14 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Settings;
+import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class LayoutsTest {
     static Layout parseLayout(String body, Layout previous) {
@@ -131,6 +133,22 @@ class LayoutsTest {
                 .hasMessageContaining("field [a.b] changes");
         assertThat(MappingChanges.findChanges(layout, expected))
                 .containsEntry("a.b", "no longer receives the values of [dynamic_templates]");
+    }
+
+    @Test
+    void refusesADeeplyNestedDefinitionAndRendersAStoredOne() {
+        String mappings = "{\"_meta\":" + "{\"a\":".repeat(498) + "1" + "}".repeat(499);
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        response.putObject("items").set("mappings", Layouts.renderMappings(new Layout(1, 0, false, "{}", mappings)));
+
+        assertThat(Json.MAPPER.writeValueAsString(response)).contains(mappings);
+        for (String body : List.of(
+                "{'mappings': " + mappings + "}",
+                "{'settings': {'analysis.filter.f.x': " + "[".repeat(497) + "]".repeat(497) + "}}")) {
+            assertThatThrownBy(() -> parseLayout(body, null))
+                    .isInstanceOf(ApiException.class)
+                    .hasMessageContaining("levels of nesting");
+        }
     }
 
     @ParameterizedTest

@@ -24,6 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SettingsRoutes {
     private static final Set<String> PARAMETERS = Route.addParameters(TIMEOUT_PARAMETERS, "flat_settings");
 
+    /** The leader parses a value on its event loop, and every catalog record holds it. */
+    private static final int MAX_VALUE_LENGTH = 16_384;
+
     private final HomeCalls home;
     private final Map<String, Setting<?>> runtimeSettings = new TreeMap<>();
 
@@ -85,6 +88,10 @@ public final class SettingsRoutes {
                 update.removedKeys().add(key);
             } else {
                 String text = value.isString() ? value.stringValue() : value.toString();
+                if (text.length() > MAX_VALUE_LENGTH) {
+                    throw ApiException.illegalArgument(
+                            "the value of setting [" + key + "] has more than " + MAX_VALUE_LENGTH + " characters");
+                }
                 RestRequest.parseValue(key, text, setting.parser());
                 update.values().put(key, text);
             }

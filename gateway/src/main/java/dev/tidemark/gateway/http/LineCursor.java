@@ -16,11 +16,10 @@ public final class LineCursor {
     private int end;
     private int lineNumber;
 
-    /** Skips a byte-order mark. Requires a final newline, which shows that the last line is not truncated. */
+    /** Requires a final newline, which shows that the last line is not truncated. */
     public LineCursor(byte[] body, String requestName) {
         this.body = body;
-        boolean marked = body.length >= 3 && body[0] == (byte) 0xEF && body[1] == (byte) 0xBB && body[2] == (byte) 0xBF;
-        nextStart = marked ? 3 : 0;
+        nextStart = skipByteOrderMark(body, 0);
         for (int i = body.length - 1; i >= nextStart && body[i] != '\n'; i--) {
             if (!isWhitespace(body[i])) {
                 throw ApiException.illegalArgument(
@@ -29,12 +28,21 @@ public final class LineCursor {
         }
     }
 
-    /** Moves to the next line, without its surrounding whitespace. Returns false at the end of the body. */
+    /** Returns the position after the UTF-8 byte-order mark at {@code offset}, or {@code offset} if there is none. */
+    public static int skipByteOrderMark(byte[] bytes, int offset) {
+        boolean marked = bytes.length - offset >= 3
+                && bytes[offset] == (byte) 0xEF
+                && bytes[offset + 1] == (byte) 0xBB
+                && bytes[offset + 2] == (byte) 0xBF;
+        return marked ? offset + 3 : offset;
+    }
+
+    /** Moves to the next line, without its byte-order mark and surrounding whitespace. Returns false at the end of the body. */
     public boolean advanceLine() {
         if (nextStart >= body.length) {
             return false;
         }
-        start = nextStart;
+        start = skipByteOrderMark(body, nextStart);
         end = findNewline(start);
         nextStart = end + 1;
         lineNumber++;

@@ -204,11 +204,12 @@ final class CollapsedSearch {
                 filters.add(definition.postFilter());
             }
             for (JsonNode options : innerHits) {
+                String name = options.get("name").asString();
+                searches.reserveResult(name);
                 targets.add(new TopHitsSearches.Target(
                         options,
                         addFilters(query, filters),
-                        hit.withObjectProperty("inner_hits")
-                                .putObject(options.get("name").asString())));
+                        hit.withObjectProperty("inner_hits").putObject(name)));
             }
         }
         return TopHitsSearches.fillTargets(searches, targets);

@@ -45,6 +45,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param requestScoped see {@link PointInTimeRequest}
  */
 record PointInTime(String indexName, long indexId, int generation, long watermark, long id, boolean requestScoped) {
+    private static final int ID_PART_COUNT = 6;
     private static final int MAX_CLOSED_COUNT = 100;
     static final Duration MAX_KEEP_ALIVE = Duration.ofMinutes(10);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
@@ -84,8 +85,9 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
 
     static PointInTime decodeId(String text) {
         try {
-            String[] parts = new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8).split("/", -1);
-            if (parts.length == 6 && parts[0].equals("1")) {
+            String[] parts = new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8)
+                    .split("/", ID_PART_COUNT + 1);
+            if (parts.length == ID_PART_COUNT && parts[0].equals("1")) {
                 return new PointInTime(
                         parts[1],
                         Long.parseLong(parts[2]),

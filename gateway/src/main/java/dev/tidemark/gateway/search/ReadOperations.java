@@ -186,7 +186,7 @@ public final class ReadOperations {
             ObjectNode request, FreshnessDemand demand, LongConsumer memoryReserver) {
         return executeRead(demand, memoryReserver, workers, () -> {
             ReadParameters parameters = new ReadParameters(request);
-            Scroll scroll = Scroll.decodeId(parameters.reader.getString("scroll_id"));
+            Scroll scroll = Scroll.decodeId(parameters.reader.getString("scroll_id"), memoryReserver);
             long keepAliveMillis = PointInTime.parseKeepAliveMillis(parameters.reader.getString("scroll", "0"));
             // Every page repeats the total of the first, in that page's format.
             parameters.getFlag("rest_total_hits_as_int");
@@ -199,8 +199,7 @@ public final class ReadOperations {
     }
 
     public CompletableFuture<ObjectNode> closeScrolls(ObjectNode request) {
-        return PointInTime.closePoints(
-                        context, request, "scroll_id", id -> Scroll.decodeId(id).point())
+        return PointInTime.closePoints(context, request, "scroll_id", Scroll::decodePoint)
                 .thenApply(closed -> Json.MAPPER
                         .createObjectNode()
                         .put("succeeded", true)

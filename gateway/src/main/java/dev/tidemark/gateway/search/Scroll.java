@@ -8,6 +8,7 @@ import dev.tidemark.index.search.sort.SortParser;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -51,9 +52,15 @@ record Scroll(
         return body;
     }
 
-    static Scroll decodeId(String text) {
+    /** Decodes only the beginning of a scroll id. */
+    static PointInTime decodePoint(String text) {
+        return PointInTime.decodeId(text.split("\\.", 2)[0]);
+    }
+
+    static Scroll decodeId(String text, LongConsumer memoryReserver) {
         String[] parts = text.split("\\.", 2);
         byte[] json = RestRequest.parseValue("scroll_id", parts[parts.length - 1], Base64.getUrlDecoder()::decode);
+        memoryReserver.accept(RestRequest.estimateTreeBytes(json));
         ObjectNode state = ReadParameters.parseBody(json, 0, json.length);
         boolean storedOnNodes = state.has("cursor");
         if (!(state.get(storedOnNodes ? "cursor" : "body") instanceof ObjectNode body)

@@ -9,6 +9,7 @@ import dev.tidemark.core.record.HashRange;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.search.SearchOperation.Search;
 import dev.tidemark.index.search.JsonOutput;
+import dev.tidemark.index.search.ReservingOutput;
 import dev.tidemark.index.search.SearchDefinition;
 import dev.tidemark.index.search.SearchLimits;
 import dev.tidemark.index.search.ShardInspectRequest;
@@ -34,12 +35,26 @@ record SubSearches(
     /** An upper bound for a JSON tree of a response, in which keys are shared. */
     private static final int HEAP_BYTES_PER_BYTE = 16;
 
+    /** The entry of a property in an object of the tree. */
+    private static final int PROPERTY_HEAP_BYTES = 64;
+
+    /** The JSON of a result without hits. */
+    private static final int EMPTY_RESULT_BYTES = 80;
+
     /** Keyed buckets can have equal names. The last one remains, as it would in the client's parser. */
     private static final ObjectReader RESPONSE_READER =
             Json.MAPPER.reader().without(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
     Schema getSchema() {
         return Schema.of(session.getActiveGeneration(getIndex()).layout());
+    }
+
+    /** Counts the result {@code name} of one bucket or group, apart from its hits, against the limits. */
+    void reserveResult(String name) {
+        task.checkDeadline(getTimeout());
+        long byteCount = (long) Json.MAPPER.writeValueAsBytes(name).length + EMPTY_RESULT_BYTES;
+        limits.checkFetchBytes(responseByteCount.addAndGet(byteCount));
+        task.reserveMemory(PROPERTY_HEAP_BYTES + byteCount * ReservingOutput.HEAP_BYTES_PER_BYTE);
     }
 
     /** All reads share the timeout of the client's search. */

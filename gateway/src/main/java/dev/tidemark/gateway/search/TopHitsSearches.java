@@ -40,8 +40,14 @@ final class TopHitsSearches {
     private final SubSearches searches;
     private final List<Target> targets = new ArrayList<>();
 
+    /** Shared by all buckets without documents. */
+    private final ObjectNode emptyResult;
+
     TopHitsSearches(SubSearches searches) {
         this.searches = searches;
+        emptyResult = Json.MAPPER
+                .createObjectNode()
+                .set("hits", createEmptyHits(searches.parent().totalAsInteger()));
         checkDefinitions(searches.parent().body());
     }
 
@@ -175,20 +181,21 @@ final class TopHitsSearches {
         }
         getChildren(parent).forEachEntry((name, child) -> {
             if (child.has("top_hits")) {
-                ObjectNode result = bucket.putObject(typedKeys ? "top_hits#" + name : name);
+                String resultName = typedKeys ? "top_hits#" + name : name;
+                searches.reserveResult(resultName);
                 if (bucket.path("doc_count").asLong(1) == 0) {
-                    result.set("hits", createEmptyHits());
+                    bucket.set(resultName, emptyResult);
                 } else {
-                    targets.add(new Target(child.get("top_hits"), query, result));
+                    targets.add(new Target(child.get("top_hits"), query, bucket.putObject(resultName)));
                     checkSearchCount(targets.size());
                 }
             }
         });
     }
 
-    private ObjectNode createEmptyHits() {
+    private static ObjectNode createEmptyHits(boolean totalAsInteger) {
         ObjectNode hits = Json.MAPPER.createObjectNode().put("total", 0);
-        if (!searches.parent().totalAsInteger()) {
+        if (!totalAsInteger) {
             hits.putObject("total").put("value", 0).put("relation", "eq");
         }
         hits.putNull("max_score").putArray("hits");

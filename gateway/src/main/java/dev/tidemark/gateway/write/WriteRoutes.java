@@ -9,6 +9,7 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.config.GatewaySettings;
 import dev.tidemark.gateway.http.Access;
+import dev.tidemark.gateway.http.LineCursor;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
@@ -99,7 +100,8 @@ public final class WriteRoutes {
             }
         });
         checkUpsertParameter(request);
-        WriteItem item = builder.buildItem(0, request.getBody().length, limits);
+        WriteItem item =
+                builder.buildItem(LineCursor.skipByteOrderMark(request.getBody(), 0), request.getBody().length, limits);
         ApiError error = item.error();
         if (error != null) {
             throw error.toException();

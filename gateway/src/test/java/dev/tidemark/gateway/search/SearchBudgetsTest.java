@@ -9,6 +9,8 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -284,6 +286,50 @@ class SearchBudgetsTest {
             assertError(items.get(0), 429, "cannot reserve");
             assertThat(items.at("/1/hits/hits").size()).isEqualTo(2);
             assertThat(fixture.workerTaskCount).hasPositiveValue();
+        }
+    }
+
+    @Test
+    void refusesLongFieldNamesAndParameters() throws IOException {
+        try (SearchFixture fixture = createFixture(FIELDS, 1, _ -> "{}", Map.of())) {
+            for (String body : List.of(
+                    "{'docvalue_fields': ['%s']}",
+                    "{'query': {'bool': {'should': {'match_all': {}}, 'minimum_should_match': '%s'}}}",
+                    "{'query': {'exists': {'field': '*%s'}}}",
+                    "{'query': {'simple_query_string': {'query': 'a', 'fields': ['%s']}}}",
+                    "{'query': {'simple_query_string': {'query': 'a', 'flags': '%s'}}}")) {
+                assertError(fixture.executeSearch(body.formatted("a.".repeat(2049))), 400, "more than 4096 characters");
+            }
+        }
+    }
+
+    @Test
+    void countsTheResultsThatTheGatewayRepeatsInEachBucketOrGroup() throws IOException {
+        try (SearchFixture fixture = createFixture(
+                "'n': {'type': 'long'}", 2, i -> "{'n': " + 1000 * i + "}", Map.of("search.max_fetch_bytes", "1mb"))) {
+            for (String body : List.of(
+                    "{'aggs': {'a': {'histogram': {'field': 'n', 'interval': 1}, 'aggs': {"
+                            + joinTexts(30, i -> "'t" + i + "': {'top_hits': {}}") + "}}}}",
+                    "{'collapse': {'field': 'n', 'inner_hits': {'name': '" + "n".repeat(600_000) + "'}}}")) {
+                assertError(fixture.executeSearch(body), 400, "search.max_fetch_bytes");
+            }
+        }
+    }
+
+    @Test
+    void reservesTheTreeOfAScrollId() throws IOException {
+        try (SearchFixture fixture = createFixture(FIELDS, 1, _ -> "{}", Map.of())) {
+            String scrollId =
+                    Base64.getUrlEncoder().encodeToString(encodeBody("{'body': [" + "{},".repeat(10_000) + "{}]}"));
+            AtomicLong reservedByteCount = new AtomicLong();
+            fixture.operations
+                    .continueScroll(
+                            Json.MAPPER.createObjectNode().put("scroll_id", scrollId),
+                            FreshnessDemand.NONE,
+                            reservedByteCount::addAndGet)
+                    .handle((_, _) -> true)
+                    .join();
+            assertThat(reservedByteCount).hasValueGreaterThan(1_000_000);
         }
     }
 

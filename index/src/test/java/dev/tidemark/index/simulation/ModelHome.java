@@ -90,6 +90,18 @@ final class ModelHome {
         appendCatalog(List.of(target), target.number());
     }
 
+    /** Switches only a region that is not simulated. */
+    void cutOverOtherRegion() {
+        IndexMetadata index = getIndex();
+        appendCatalog(
+                index.generations(),
+                Map.of(
+                        REGION,
+                        index.getActiveGeneration(REGION).number(),
+                        "other",
+                        index.getTargetGeneration().number()));
+    }
+
     void moveReplicas(List<List<String>> placement) {
         Generation active = getIndex().getActiveGeneration(REGION);
         Generation moved = new Generation(
@@ -133,10 +145,13 @@ final class ModelHome {
     }
 
     private void appendCatalog(List<Generation> generations, int activeGeneration) {
+        appendCatalog(generations, Map.of(REGION, activeGeneration));
+    }
+
+    private void appendCatalog(List<Generation> generations, Map<String, Integer> activeGenerations) {
         Rebuild rebuild =
                 new Rebuild(highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of(), null, 0);
-        IndexMetadata index =
-                new IndexMetadata(INDEX_ID, "listings", generations, Map.of(REGION, activeGeneration), rebuild);
+        IndexMetadata index = new IndexMetadata(INDEX_ID, "listings", generations, activeGenerations, rebuild);
         Catalog catalog = new Catalog(++seqNo, history, topology, List.of(index), Settings.DEFAULTS);
         catalogs.put(seqNo, catalog);
         appendBatch(List.of(new CatalogRecord(catalog), createTick()));

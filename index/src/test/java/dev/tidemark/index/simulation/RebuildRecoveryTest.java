@@ -416,6 +416,29 @@ class RebuildRecoveryTest extends RecoveryFixture {
                 .isEmpty();
     }
 
+    @Test
+    void errorOfADeletedDocumentWithholdsNoPreviewOnceAnotherRegionHasSwitched() {
+        region.cutsOver = false;
+        region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "long");
+        region.awaitCondition("completion", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+        region.writing = false;
+        region.home
+                .listRecords(new HashRange(0, HashRange.HASH_COUNT), region.home.getSeqNo())
+                .forEach(record -> region.home.deleteDocument(record.id()));
+        region.home.cutOverOtherRegion();
+        long cutoverSeqNo = region.home.getSeqNo();
+        region.awaitCondition("the read point", () -> region.relay.point.seqNo() >= cutoverSeqNo);
+        region.simulation.runFor(Duration.ofSeconds(1));
+
+        ReplicaStatus status = getTargetStatus("b");
+        assertThat(status.unindexedDocumentError()).isNotNull();
+        assertThat(region.processes
+                        .get("b")
+                        .manager()
+                        .acquireSearchableTick(status.shard(), status.getNewestHeldSeqNo()))
+                .hasValueSatisfying(acquired -> acquired.held().close());
+    }
+
     /** A small shard has Lucene files only after a backfill or a flush, and before that only its buffered records. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -255,7 +255,7 @@ public final class QueryParser {
             body.listNodes(kind.getKey())
                     .forEach(clause -> builder.add(parseClause(clause, depth + 1), kind.getValue()));
         }
-        String minimumShouldMatch = body.findString("minimum_should_match");
+        String minimumShouldMatch = body.findShortString("minimum_should_match");
         boolean adjustPureNegative = body.getBoolean("adjust_pure_negative", true);
         BooleanQuery query = builder.build();
         if (query.clauses().isEmpty()) {

@@ -8,6 +8,7 @@ import dev.tidemark.index.search.query.MatchOptions.Mode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
@@ -45,7 +46,7 @@ final class SimpleQueryString extends SimpleQueryParser {
     private final boolean fuzzyTranspositions;
 
     private SimpleQueryString(Schema schema, FieldQueries fieldQueries, JsonObjectReader parameters) {
-        super(null, Map.of(), parseFlags(parameters.getString("flags", "ALL")));
+        super(null, Map.of(), parseFlags(Objects.requireNonNullElse(parameters.findShortString("flags"), "ALL")));
         this.fieldQueries = fieldQueries;
         operands = new TextQueries(schema, fieldQueries, parameters);
         options = operands.options;
@@ -75,7 +76,7 @@ final class SimpleQueryString extends SimpleQueryParser {
         if (exceedsDepth(query, maxDepth)) {
             throw parameters.createError("is nested deeper than [limits.max_nesting_depth] of " + maxDepth);
         }
-        return MinimumShouldMatch.applyMinimum(query, parameters.findString("minimum_should_match"));
+        return MinimumShouldMatch.applyMinimum(query, parameters.findShortString("minimum_should_match"));
     }
 
     private static boolean exceedsDepth(Query query, int maxDepth) {

@@ -90,7 +90,7 @@ final class TextQueries {
 
     private void readWordParameters(boolean defaultLenient) {
         options.operator = parameters.getChoice("operator", "or", "and").equals("and") ? Occur.MUST : Occur.SHOULD;
-        options.minimumShouldMatch = parameters.findString("minimum_should_match");
+        options.minimumShouldMatch = parameters.findShortString("minimum_should_match");
         options.synonymPhrases = parameters.getBoolean("auto_generate_synonyms_phrase_query", true);
         options.lenient = parameters.getBoolean("lenient", defaultLenient);
         String fuzziness = parameters.findString("fuzziness");
