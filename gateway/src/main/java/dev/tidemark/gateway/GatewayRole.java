@@ -85,6 +85,7 @@ public final class GatewayRole implements AutoCloseable {
                 context.settings(),
                 context.getHeapBudget(),
                 workers,
+                readWorkers,
                 context.metrics());
     }
 

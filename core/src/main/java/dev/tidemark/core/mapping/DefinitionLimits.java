@@ -2,6 +2,7 @@ package dev.tidemark.core.mapping;
 
 import dev.tidemark.core.ApiException;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
@@ -14,6 +15,8 @@ final class DefinitionLimits {
     private static final int MAX_COPY_COUNT = 4000;
     private static final int MAX_SOURCE_PATTERN_COUNT = 1024;
     private static final int MAX_FORMAT_LENGTH = 1000;
+
+    private static final int MAX_EXPANDED_PATH_LENGTH = 16 << 20;
 
     /** Jackson parses 500 levels by default, and responses and exports add some to a definition. */
     private static final int MAX_JSON_DEPTH = 400;
@@ -65,6 +68,29 @@ final class DefinitionLimits {
         }));
     }
 
+    /** Bounds the memory for normalizing {@code definition}, which joins nested keys, and splits dotted ones one level at a time. */
+    static void checkExpandedPaths(JsonNode definition) {
+        checkCount(
+                "the expansion of the definition's keys",
+                countPathCharacters(definition, 0),
+                MAX_EXPANDED_PATH_LENGTH,
+                "characters");
+    }
+
+    private static long countPathCharacters(JsonNode node, long prefixLength) {
+        long characterCount = 0;
+        for (Map.Entry<String, JsonNode> property : node.properties()) {
+            long pathLength = prefixLength + property.getKey().length() + 1;
+            long partCount = 1
+                    + property.getKey()
+                            .chars()
+                            .filter(character -> character == '.')
+                            .count();
+            characterCount += partCount * pathLength + countPathCharacters(property.getValue(), pathLength);
+        }
+        return characterCount;
+    }
+
     static void checkPath(String path) {
         if (path.length() > MAX_PATH_LENGTH) {
             checkCount("the path [" + path.substring(0, 100) + "...]", path.length(), MAX_PATH_LENGTH, "characters");
@@ -100,7 +126,7 @@ final class DefinitionLimits {
         }
     }
 
-    private static void checkCount(String subject, int count, int maxCount, String unit) {
+    private static void checkCount(String subject, long count, int maxCount, String unit) {
         if (count > maxCount) {
             throw ApiException.illegalArgument(subject + " has more than " + maxCount + " " + unit);
         }

@@ -44,6 +44,7 @@ public final class Layouts {
         JsonObjectReader request = new JsonObjectReader(
                 body.isMissingNode() ? Json.MAPPER.createObjectNode() : body, "index definition", "parse_exception");
         ObjectNode changes = Json.MAPPER.createObjectNode();
+        DefinitionLimits.checkExpandedPaths(body.path("settings"));
         request.listProperties("settings").forEach(entry -> expandSetting(entry.getKey(), entry.getValue(), changes));
         JsonNode mappings = request.findNode("mappings");
         request.rejectUnreadKeys();
@@ -84,6 +85,7 @@ public final class Layouts {
     public static String parseSettingChanges(ObjectNode body, Settings clusterSettings) {
         JsonNode root = body.size() == 1 && body.path("settings").isObject() ? body.path("settings") : body;
         ObjectNode changes = Json.MAPPER.createObjectNode();
+        DefinitionLimits.checkExpandedPaths(root);
         root.properties().forEach(entry -> expandSetting(entry.getKey(), entry.getValue(), changes));
         JsonObjectReader reader = new JsonObjectReader(changes, "index settings", "illegal_argument_exception");
         if (changes.has("number_of_replicas")) {

@@ -35,7 +35,13 @@ final class MappingParser {
     }
 
     /** Returns a copy of {@code mappings} with dotted field names expanded to objects, and sorted properties. */
-    static ObjectNode normalizeMappings(JsonNode mappings, int remainingDepth) {
+    static ObjectNode normalizeMappings(JsonNode mappings, int maxDepth) {
+        DefinitionLimits.checkExpandedPaths(mappings);
+        return normalizeDefinition(mappings.deepCopy(), maxDepth);
+    }
+
+    /** May modify {@code mappings}. */
+    private static ObjectNode normalizeDefinition(JsonNode mappings, int remainingDepth) {
         if (remainingDepth <= 0) {
             throw ApiException.illegalArgument("the mappings are nested deeper than [limits.max_nesting_depth]");
         }
@@ -52,7 +58,7 @@ final class MappingParser {
             if (path.length == 2) {
                 target.withObjectProperty("properties").set(path[1], definition);
             } else {
-                ObjectNode copy = (ObjectNode) definition.deepCopy();
+                ObjectNode copy = Json.MAPPER.createObjectNode().setAll((ObjectNode) definition);
                 if (target.has("properties") && copy.path("properties").isObject()) {
                     target.withObjectProperty("properties").setAll((ObjectNode) copy.remove("properties"));
                 }
@@ -68,7 +74,7 @@ final class MappingParser {
         for (Map.Entry<String, JsonNode> property : properties.properties()) {
             normalized
                     .withObjectProperty("properties")
-                    .set(property.getKey(), normalizeMappings(property.getValue(), remainingDepth - 1));
+                    .set(property.getKey(), normalizeDefinition(property.getValue(), remainingDepth - 1));
         }
         if (!properties.isEmpty() && normalized.path("type").asString("").equals("object")) {
             normalized.remove("type");

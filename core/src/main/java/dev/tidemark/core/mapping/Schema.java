@@ -411,7 +411,8 @@ public final class Schema {
                                 && numeric.getDateFormat().hasLegacyPrefix());
     }
 
-    private static void checkNameLength(String name) {
+    /** Throws if a search must not split {@code name}, which is a pattern or an unmapped field. */
+    public static void checkNameLength(String name) {
         if (name.length() > MAX_SEARCHED_NAME_LENGTH) {
             throw createQueryError("field [" + name.substring(0, 100) + "...] has more than " + MAX_SEARCHED_NAME_LENGTH
                     + " characters");

@@ -9,6 +9,8 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Settings;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,6 +150,18 @@ class LayoutsTest {
             assertThatThrownBy(() -> parseLayout(body, null))
                     .isInstanceOf(ApiException.class)
                     .hasMessageContaining("levels of nesting");
+        }
+    }
+
+    @Test
+    void refusesKeysWhoseExpansionIsOutOfProportion() {
+        String members =
+                IntStream.range(0, 40_000).mapToObj("'f%d': {}"::formatted).collect(Collectors.joining(",", "{", "}"));
+        for (String body : List.of(
+                "{'settings': {'" + "a".repeat(1000) + "': " + members + "}}",
+                "{'mappings': " + "{'properties': {'a': ".repeat(45) + "{'properties': " + members + "}}".repeat(46))) {
+            assertThatThrownBy(() -> parseLayout(body, null))
+                    .hasMessageContaining("the expansion of the definition's keys");
         }
     }
 

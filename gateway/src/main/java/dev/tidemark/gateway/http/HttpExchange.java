@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,13 +31,18 @@ final class HttpExchange {
             "application/vnd.opensearch+json",
             "application/vnd.opensearch+x-ndjson");
 
+    /** Filtering a response of this size can take seconds, for which no bulk should wait. */
+    private static final int MIN_SLOW_FILTER_BYTES = 64 << 10;
+
     /** What the exchanges of one server share. */
     record Environment(
             AccessControl accessControl,
             RouteTable routes,
             RequestBudget budget,
             long maxRequestBytes,
-            Executor workers) {}
+            Executor workers,
+            Executor readWorkers,
+            Duration filterTimeout) {}
 
     /** A request that passed the checks on its header and has not started. */
     private record Admission(
@@ -151,7 +157,7 @@ final class HttpExchange {
     void rejectRequest(RestResponse rejection) {
         admission = null;
         releaseBudget();
-        response.complete(format.formatResponse(rejection, _ -> {}));
+        response.complete(format.formatResponse(rejection, _ -> {}, () -> {}));
     }
 
     /** Starts the handler if the request is complete, and neither started nor rejected. */
@@ -196,7 +202,14 @@ final class HttpExchange {
             RestResponse plain = reserveResponse(
                     share, failure == null ? value : RestResponse.ofError(RestResponse.toApiException(failure)));
             if (format.changesBody(plain)) {
-                CompletableFuture.supplyAsync(() -> formatResponse(share, plain), environment.workers())
+                long deadlineNanos =
+                        System.nanoTime() + environment.filterTimeout().toNanos();
+                boolean isSlowRead = access == Access.READ
+                        && !format.filters().isEmpty()
+                        && plain.body().length >= MIN_SLOW_FILTER_BYTES;
+                CompletableFuture.supplyAsync(
+                                () -> formatResponse(share, plain, deadlineNanos),
+                                isSlowRead ? environment.readWorkers() : environment.workers())
                         .exceptionally(formatFailure -> plain)
                         .thenAccept(response::complete);
             } else {
@@ -206,15 +219,25 @@ final class HttpExchange {
     }
 
     /** If the formatted body does not fit, a read fails. Another request has taken effect, so it gets {@code plain}. */
-    private RestResponse formatResponse(RequestBudget.Reservation share, RestResponse plain) {
+    private RestResponse formatResponse(RequestBudget.Reservation share, RestResponse plain, long deadlineNanos) {
         RestResponse result;
         try {
-            result = format.formatResponse(plain, share::reserveBytes);
+            result = format.formatResponse(plain, share::reserveBytes, () -> checkFilterDeadline(deadlineNanos));
         } catch (ApiException e) {
             result = access == Access.READ && plain.status() < 400 ? RestResponse.ofError(e) : plain;
         }
         share.setBytes(result.body().length);
         return result;
+    }
+
+    private void checkFilterDeadline(long deadlineNanos) {
+        if (disconnection.isDone()) {
+            throw ApiException.unavailable("the connection is closed");
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+            throw new ApiException(
+                    504, "timeout_exception", "[filter_path] exceeded [search.timeout]; use fewer patterns with [**]");
+        }
     }
 
     /** A read has no effect, so a response that does not fit is dropped: its client may never collect it. */

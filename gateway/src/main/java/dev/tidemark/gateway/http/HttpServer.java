@@ -5,6 +5,7 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.gateway.config.GatewaySettings;
+import dev.tidemark.index.config.SearchSettings;
 import dev.tidemark.transport.netty.Sockets;
 import dev.tidemark.transport.tls.NodeCertificate;
 import dev.tidemark.transport.tls.SecurityDirectory;
@@ -66,7 +67,7 @@ public final class HttpServer implements AutoCloseable {
 
     /**
      * Starts listening, with TLS and API keys if {@code settings} has a security directory. {@code workers} parses
-     * large bodies; the request budget bounds its queue.
+     * large bodies, and {@code readWorkers} filters large responses of reads; the request budget bounds their queues.
      */
     public HttpServer(
             String nodeName,
@@ -75,6 +76,7 @@ public final class HttpServer implements AutoCloseable {
             Settings settings,
             HeapBudget heap,
             Executor workers,
+            Executor readWorkers,
             MeterRegistry registry) {
         RequestBudget budget = new RequestBudget(
                 heap.getBytes(Pool.HTTP_BODIES, settings, GatewaySettings.MEMORY_RATIO),
@@ -86,8 +88,14 @@ public final class HttpServer implements AutoCloseable {
         AccessControl accessControl = new AccessControl(SecurityDirectory.fromSettings(settings)
                 .map(SecurityDirectory::getApiKeyHashFile)
                 .orElse(null));
-        environment =
-                new HttpExchange.Environment(accessControl, new RouteTable(routes), budget, maxRequestBytes, workers);
+        environment = new HttpExchange.Environment(
+                accessControl,
+                new RouteTable(routes),
+                budget,
+                maxRequestBytes,
+                workers,
+                readWorkers,
+                settings.get(SearchSettings.TIMEOUT));
         timeouts = new HttpConnection.Timeouts(
                 settings.get(GatewaySettings.IDLE_TIMEOUT), settings.get(GatewaySettings.TRANSFER_TIMEOUT));
         maxConnectionCount = settings.get(GatewaySettings.MAX_CONNECTION_COUNT);

@@ -28,6 +28,7 @@ import tools.jackson.databind.ObjectWriter;
 record ResponseFormat(List<PathFilter> filters, boolean pretty, boolean gzip) {
     static final ResponseFormat PLAIN = new ResponseFormat(List.of(), false, false);
 
+    private static final int TOKENS_PER_CHECK = 512;
     private static final int MIN_GZIP_BYTES = 1024;
     private static final long MAX_INDENTATION_BYTES = 64 << 20;
     private static final ObjectReader READER =
@@ -47,14 +48,15 @@ record ResponseFormat(List<PathFilter> filters, boolean pretty, boolean gzip) {
         return pretty || !filters.isEmpty() || (gzip && response.body().length >= MIN_GZIP_BYTES);
     }
 
-    /** {@code memoryReserver} receives the bytes of heap that formatting is about to use, and may throw. */
-    RestResponse formatResponse(RestResponse response, LongConsumer memoryReserver) {
+    /** {@code memoryReserver} receives the bytes of heap that formatting is about to use, and may throw. So may {@code cancellationCheck}. */
+    RestResponse formatResponse(RestResponse response, LongConsumer memoryReserver, Runnable cancellationCheck) {
         LongConsumer onWrite = byteCount -> memoryReserver.accept(byteCount * ReservingOutput.HEAP_BYTES_PER_BYTE);
         byte[] body = response.body();
         if (response.contentType().equals(RestResponse.JSON_TYPE)) {
             // Errors are not filtered, so that a filter for the expected result cannot hide them.
             for (PathFilter filter : response.status() < 400 ? filters : List.<PathFilter>of()) {
-                body = copyJson(body, Json.MAPPER.writer(), filter, onWrite).toByteArray();
+                body = copyJson(body, Json.MAPPER.writer(), filter, cancellationCheck, onWrite)
+                        .toByteArray();
                 body = body.length == 0 ? new byte[] {'{', '}'} : body;
             }
             if (pretty) {
@@ -69,19 +71,24 @@ record ResponseFormat(List<PathFilter> filters, boolean pretty, boolean gzip) {
     /** Indentation grows with the nesting depth, so it can be a thousand times the size of {@code body}. */
     private static byte[] indentBody(byte[] body, LongConsumer onWrite) {
         AtomicLong addedByteCount = new AtomicLong(-body.length);
-        ReservingOutput output = copyJson(body, Json.MAPPER.writerWithDefaultPrettyPrinter(), null, byteCount -> {
-            if (addedByteCount.addAndGet(byteCount) > MAX_INDENTATION_BYTES) {
-                throw ApiException.illegalArgument(
-                        "[pretty] adds more than " + MAX_INDENTATION_BYTES + " bytes to the response; omit it");
-            }
-            onWrite.accept(byteCount);
-        });
+        ReservingOutput output =
+                copyJson(body, Json.MAPPER.writerWithDefaultPrettyPrinter(), null, () -> {}, byteCount -> {
+                    if (addedByteCount.addAndGet(byteCount) > MAX_INDENTATION_BYTES) {
+                        throw ApiException.illegalArgument(
+                                "[pretty] adds more than " + MAX_INDENTATION_BYTES + " bytes to the response; omit it");
+                    }
+                    onWrite.accept(byteCount);
+                });
         output.write('\n');
         return output.toByteArray();
     }
 
     private static ReservingOutput copyJson(
-            byte[] json, ObjectWriter writer, @Nullable PathFilter filter, LongConsumer onWrite) {
+            byte[] json,
+            ObjectWriter writer,
+            @Nullable PathFilter filter,
+            Runnable cancellationCheck,
+            LongConsumer onWrite) {
         ReservingOutput output = new ReservingOutput(onWrite);
         try (JsonParser parser = READER.createParser(json);
                 JsonGenerator unfiltered = writer.createGenerator(output)) {
@@ -89,7 +96,11 @@ record ResponseFormat(List<PathFilter> filters, boolean pretty, boolean gzip) {
                     ? unfiltered
                     : new FilteringGeneratorDelegate(
                             unfiltered, filter, TokenFilter.Inclusion.INCLUDE_ALL_AND_PATH, true);
+            int tokenCount = 0;
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (++tokenCount % TOKENS_PER_CHECK == 0) {
+                    cancellationCheck.run();
+                }
                 if (token.isNumeric()) {
                     // As text, so that the numbers of a source keep their precision and notation.
                     generator.writeNumber(parser.getString());

@@ -280,6 +280,7 @@ class HttpSecurityTest {
                 new Settings(settings),
                 HeapBudget.computeBudget(List.of(Role.GATEWAY)),
                 workers,
+                workers,
                 metrics);
     }
 

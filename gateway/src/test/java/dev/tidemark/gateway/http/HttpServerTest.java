@@ -87,6 +87,7 @@ class HttpServerTest {
                 new Settings(settings),
                 HeapBudget.computeBudget(List.of(Role.GATEWAY)),
                 ForkJoinPool.commonPool(),
+                ForkJoinPool.commonPool(),
                 metrics);
         connection = new RawConnection(server.getPort());
     }
@@ -425,6 +426,17 @@ class HttpServerTest {
             unfinished.sendText("GET /a/_doc/1 HTTP/1.1\r\nX-Partial");
             assertThat(unfinished.awaitEndOfStream()).isTrue();
         }
+    }
+
+    @Test
+    void stopsFilteringAtTheSearchTimeout() throws IOException {
+        startServer(Map.of("search.timeout", "1ms"));
+        String body = "{\"a\":[" + "{\"b\":1},".repeat(20_000) + "{\"c\":1}]}";
+
+        assertThat(connection
+                        .execute("POST /_echo?filter_path=" + "**.d,".repeat(500) + "**.c", body)
+                        .getText())
+                .contains("[filter_path] exceeded");
     }
 
     @Test

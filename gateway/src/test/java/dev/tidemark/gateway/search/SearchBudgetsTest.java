@@ -4,11 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.management.ThreadMXBean;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.index.search.aggregation.AggregationParser;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -294,6 +301,7 @@ class SearchBudgetsTest {
         try (SearchFixture fixture = createFixture(FIELDS, 1, _ -> "{}", Map.of())) {
             for (String body : List.of(
                     "{'docvalue_fields': ['%s']}",
+                    "{'stored_fields': ['%s']}",
                     "{'query': {'bool': {'should': {'match_all': {}}, 'minimum_should_match': '%s'}}}",
                     "{'query': {'exists': {'field': '*%s'}}}",
                     "{'query': {'simple_query_string': {'query': 'a', 'fields': ['%s']}}}",
@@ -331,6 +339,47 @@ class SearchBudgetsTest {
                     .join();
             assertThat(reservedByteCount).hasValueGreaterThan(1_000_000);
         }
+    }
+
+    @Test
+    void reservesTheDescriptionsOfAnExplanation() throws IOException {
+        try (SearchFixture fixture = createFixture(FIELDS, 1, _ -> "{}", Map.of())) {
+            String terms = "{'terms': {'k': [" + joinTexts(2000, i -> "'" + i + "x".repeat(1000) + "'") + "]}}";
+            for (int depth : List.of(2, 45)) {
+                String query = "{'bool': {'boost': 2, 'must_not': {'term': {'k': 'a'}}, 'must': ".repeat(depth)
+                        + terms
+                        + "}}".repeat(depth);
+                assertThat(fixture.operations
+                                .explainScore(
+                                        "items",
+                                        "0",
+                                        Map.of(),
+                                        encodeBody("{'query': " + query + "}"),
+                                        FreshnessDemand.NONE,
+                                        _ -> {})
+                                .join()
+                                .body())
+                        .asString()
+                        .contains(depth == 2 ? "\"matched\":false" : "nest the query less deeply");
+            }
+        }
+    }
+
+    @Test
+    void parsesRangesWithoutFormattingTheirKeys() {
+        Schema schema = Schema.of(Layouts.parseLayout(
+                SearchFixture.parseJson("{'mappings': {'properties': {" + FIELDS + "}}}"), null, Settings.DEFAULTS));
+        String aggregation = "{'range': {'field': 'd', 'format': 'yyyy" + "€".repeat(1000) + "', 'ranges': ["
+                + joinTexts(1000, _ -> "{'from': 1, 'to': 2}") + "]}}";
+        JsonNode body =
+                SearchFixture.parseJson("{'aggs': {" + joinTexts(20, i -> "'a" + i + "': " + aggregation) + "}}");
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        new AggregationParser(schema, 10, 0)
+                .parseAggregations(new JsonObjectReader(body, "search", "parsing_exception"), 0);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(80_000_000);
     }
 
     @Test

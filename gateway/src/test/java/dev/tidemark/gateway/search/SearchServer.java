@@ -92,6 +92,7 @@ final class SearchServer implements HomeClient, AutoCloseable {
                 new Settings(Map.of("security.directory", directory.toString())),
                 heap,
                 workers,
+                workers,
                 new SimpleMeterRegistry());
     }
 

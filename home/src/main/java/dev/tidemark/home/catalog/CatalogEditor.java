@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.MappingChanges;
+import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.home.config.HomeSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -346,10 +347,14 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     /**
      * Returns whether writes may violate {@code dynamic: strict} of {@code generation}, so that a region that has yet to switch does not
      * make new fields unwritable. No rollback may return to such a generation, so only a pure addition of fields gives up its rollback.
+     * A generation that would return a field which the newest one hides stays strict.
      */
     public static boolean isStrictWaived(IndexMetadata index, Generation generation) {
         if (generation.publicNumber() >= index.getNewestActiveGeneration().publicNumber()
-                || index.isRollbackGeneration(generation.number())) {
+                || index.isRollbackGeneration(generation.number())
+                || !MappingChanges.listExposedPatterns(
+                                Schema.of(index.getNewestActiveGeneration().layout()), Schema.of(generation.layout()))
+                        .isEmpty()) {
             return false;
         }
         Rebuild rebuild = index.rebuild();

@@ -548,6 +548,21 @@ class RebuildTest {
     }
 
     @Test
+    void acceptsANewHiddenFieldOfAStrictMappingOnlyOnceEveryRegionHidesIt() {
+        home.announceFeatureVersions(1);
+        beginRebuild("{'confirm_field_changes':['price'],'mappings':{'dynamic':'strict'}}");
+        List.of("us", "eu").forEach(this::reportReady);
+        beginRebuild(
+                "{'mappings':{'dynamic':'strict','_source':{'excludes':['phone']},'properties':{'phone':{'type':'keyword'}}}}");
+        WriteOperation write = Writes.createIndexWrite("a", "{'phone':'1'}");
+
+        reportReady("us");
+        assertThat(home.write(write).getFirst().getHttpStatus()).isEqualTo(400);
+        reportReady("eu");
+        assertThat(home.write(write).getFirst().getHttpStatus()).isEqualTo(201);
+    }
+
+    @Test
     void rejectsMalformedRequests() {
         for (String body : List.of(
                 "{'source':'disk'}", "{'cutover':true}", "{'other':1}", "{'keep_previous':'long'}", "[]", "{")) {

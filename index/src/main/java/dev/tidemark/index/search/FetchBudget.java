@@ -93,7 +93,8 @@ final class FetchBudget implements AutoCloseable {
         }
         if (workingByteCount > computeShareBytes(limits)) {
             throw ApiException.illegalArgument(
-                    "the sort values and the compiled query of this search need more than " + computeShareBytes(limits)
+                    "the sort values and the compiled query of this search, or its explanation, need more than "
+                            + computeShareBytes(limits)
                             + " bytes on an index node, which follows from [search.max_fetch_bytes]; lower from + size, sort by shorter values, or nest the query less deeply");
         }
         acquirePermit();

@@ -135,6 +135,7 @@ public record SearchDefinition(
                     "[stored_fields] has more than " + MAX_STORED_PATTERN_COUNT + " patterns");
         }
         for (String pattern : storedFields) {
+            Schema.checkNameLength(pattern);
             Wildcards.CompiledPattern compiled = Wildcards.compilePattern(pattern);
             for (FieldMapping field : schema.getFields()) {
                 if (field.isDeclaredStored() && compiled.matchesText(field.getName())) {

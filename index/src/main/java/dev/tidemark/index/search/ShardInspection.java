@@ -10,11 +10,15 @@ import dev.tidemark.index.search.query.TermSuggester;
 import dev.tidemark.index.view.ShardView;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
@@ -45,7 +49,7 @@ final class ShardInspection {
                         Query query = parser.parseQuery(body);
                         new UnmappedFieldCheck(List.of(view), deadline)
                                 .checkPatterns(schema, parser.getFieldPatterns());
-                        explainScore(query, id, searcher, generator);
+                        explainScore(query, id, searcher, budget, generator);
                     }
                     return view;
                 });
@@ -68,12 +72,15 @@ final class ShardInspection {
     }
 
     /** Writes null if the document does not exist. */
-    private static void explainScore(Query query, String id, LiveSearcher searcher, JsonGenerator generator)
+    private static void explainScore(
+            Query query, String id, LiveSearcher searcher, FetchBudget budget, JsonGenerator generator)
             throws IOException {
         for (LeafReaderContext leaf : searcher.getLeafContexts()) {
             int docId = new StoredDocuments(leaf.reader()).findDocId(id);
             if (docId >= 0) {
-                Explanation explanation = searcher.explain(query, leaf.docBase + docId);
+                Query rewritten = searcher.rewrite(query);
+                budget.addWorkingBytes(estimateDescriptionBytes(rewritten));
+                Explanation explanation = searcher.explain(rewritten, leaf.docBase + docId);
                 generator
                         .writeStartObject()
                         .writeBooleanProperty("matched", explanation.isMatch())
@@ -84,6 +91,26 @@ final class ShardInspection {
             }
         }
         generator.writeNull();
+    }
+
+    /** In Lucene's explanation, each level of boolean queries can quote all the clauses below it. */
+    private static long estimateDescriptionBytes(Query query) {
+        AtomicInteger maxDepth = new AtomicInteger(1);
+        query.visit(createDepthVisitor(0, maxDepth));
+        return (long) Character.BYTES * maxDepth.get() * query.toString().length();
+    }
+
+    private static QueryVisitor createDepthVisitor(int depth, AtomicInteger maxDepth) {
+        maxDepth.accumulateAndGet(depth, Math::max);
+        return new QueryVisitor() {
+            @Override
+            public QueryVisitor getSubVisitor(BooleanClause.Occur occur, Query parent) {
+                // A boolean query first asks for MUST, and asks that visitor for its other kinds of clauses.
+                return parent instanceof BooleanQuery && occur == BooleanClause.Occur.MUST
+                        ? createDepthVisitor(depth + 1, maxDepth)
+                        : this;
+            }
+        };
     }
 
     private static void writeExplanation(Explanation explanation, JsonGenerator generator) {

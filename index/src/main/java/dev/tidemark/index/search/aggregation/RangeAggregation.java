@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
@@ -14,8 +16,8 @@ final class RangeAggregation extends BucketAggregation {
     private static final int MAX_RANGE_COUNT = 1024;
 
     /** The range contains the encoded values from {@code minimum} to {@code maximum}. The doubles are for the response. */
-    record Range(String key, double from, double to, long minimum, long maximum) {
-        static Range createRange(String key, double from, double to, BigDecimal start, BigDecimal end) {
+    record Range(@Nullable String key, double from, double to, long minimum, long maximum) {
+        static Range createRange(@Nullable String key, double from, double to, BigDecimal start, BigDecimal end) {
             BigDecimal minimum = start.max(BigDecimal.valueOf(Long.MIN_VALUE));
             BigDecimal maximum = end.subtract(BigDecimal.ONE).min(BigDecimal.valueOf(Long.MAX_VALUE));
             return minimum.compareTo(maximum) > 0
@@ -40,7 +42,7 @@ final class RangeAggregation extends BucketAggregation {
             double from = input.parseBound(range, "from", Double.NEGATIVE_INFINITY, type.equals("date_range"));
             double to = input.parseBound(range, "to", Double.POSITIVE_INFINITY, type.equals("date_range"));
             ranges.add(Range.createRange(
-                    range.getString("key", formatBound(from) + "-" + formatBound(to)),
+                    range.findString("key"),
                     from,
                     to,
                     input.encodeBound(range.findNode("from"), from),
@@ -52,6 +54,12 @@ final class RangeAggregation extends BucketAggregation {
                     "[ranges] of aggregation [" + name + "] must have 1 to " + MAX_RANGE_COUNT + " elements");
         }
         ranges.sort(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to));
+    }
+
+    /** A date format can make a default key hundreds of times as long as its range in the request, so it is not stored. */
+    private String formatKey(Range range) {
+        return Objects.requireNonNullElseGet(
+                range.key(), () -> formatBound(range.from()) + "-" + formatBound(range.to()));
     }
 
     private String formatBound(double bound) {
@@ -67,7 +75,7 @@ final class RangeAggregation extends BucketAggregation {
     JsonNode createBucketFilter(ResultBucket bucket) {
         // Of several ranges with one key, a keyed result retains the last.
         Range range = ranges.get(
-                keyed ? ranges.stream().map(Range::key).toList().lastIndexOf(bucket.name()) : bucket.index());
+                keyed ? ranges.stream().map(this::formatKey).toList().lastIndexOf(bucket.name()) : bucket.index());
         return new ValueFilter(input).addRange(range.minimum(), range.maximum()).createQuery();
     }
 
@@ -84,14 +92,14 @@ final class RangeAggregation extends BucketAggregation {
         writeBuckets(
                 merged,
                 ordinals,
-                keyed ? i -> ranges.get(i).key() : null,
+                keyed ? i -> formatKey(ranges.get(i)) : null,
                 i -> writeKey(ranges.get(i), reducer.generator),
                 reducer);
     }
 
     private void writeKey(Range range, JsonGenerator generator) {
         if (!keyed) {
-            generator.writeStringProperty("key", range.key());
+            generator.writeStringProperty("key", formatKey(range));
         }
         if (Double.isFinite(range.from())) {
             input.writeFormattedValue(generator.writeNumberProperty("from", range.from()), "from", range.from());
