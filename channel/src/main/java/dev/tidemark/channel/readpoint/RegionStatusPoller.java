@@ -8,6 +8,7 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class RegionStatusPoller {
     private volatile @Nullable PolledStatus latest;
     private int relayIndex;
     private int skippedPollCount;
+    private int extraPollCount;
 
     /** After a successful poll, it waits one interval per {@code nodesPerInterval} index nodes in the status. */
     RegionStatusPoller(RoleContext context, int nodesPerInterval, Consumer<PolledStatus> listener) {
@@ -78,9 +80,7 @@ public final class RegionStatusPoller {
         }
         int polledIndex = relayIndex;
         long pollNanoTime = context.loop().getNanoTime();
-        Address relay = new Address(relays.get(Math.floorMod(polledIndex, relays.size())), Role.RELAY);
-        context.endpoint()
-                .call(relay, Lane.CONTROL, new RegionStatusRequest(), MAX_AGE)
+        requestStatus(relays, polledIndex)
                 .whenComplete((status, failure) -> context.loop().execute(() -> {
                     PolledStatus previous = latest;
                     if (failure != null) {
@@ -92,14 +92,38 @@ public final class RegionStatusPoller {
                         listener.accept(polled);
                         if (relayIndex == polledIndex && lacksResponsiveIndexNode(status)) {
                             relayIndex++;
+                        } else if (isGateway() && status.link().parentRegion() == null && relays.size() > 1) {
+                            switchIfFed(
+                                    relays,
+                                    polledIndex,
+                                    polledIndex + 1 + Math.floorMod(extraPollCount++, relays.size() - 1));
                         }
                     }
                 }));
     }
 
+    /** A relay that receives nothing knows no route home. If the whole region is cut off, no other relay is better. */
+    private void switchIfFed(List<String> relays, int polledIndex, int otherIndex) {
+        requestStatus(relays, otherIndex)
+                .thenAccept(status -> context.loop().execute(() -> {
+                    if (relayIndex == polledIndex && status.link().parentRegion() != null) {
+                        relayIndex = otherIndex;
+                    }
+                }));
+    }
+
+    private CompletableFuture<RegionStatus> requestStatus(List<String> relays, int index) {
+        Address relay = new Address(relays.get(Math.floorMod(index, relays.size())), Role.RELAY);
+        return context.endpoint().call(relay, Lane.CONTROL, new RegionStatusRequest(), MAX_AGE);
+    }
+
+    private boolean isGateway() {
+        return context.endpoint().getAddress().role() == Role.GATEWAY;
+    }
+
     /** Such a relay may be cut off from that node, and another relay's status then describes this gateway's reads better. */
     private boolean lacksResponsiveIndexNode(RegionStatus status) {
-        return context.endpoint().getAddress().role() == Role.GATEWAY
+        return isGateway()
                 && status.unavailableNodes().stream()
                         .anyMatch(node -> !status.replicas().containsKey(node)
                                 && context.getTopology()

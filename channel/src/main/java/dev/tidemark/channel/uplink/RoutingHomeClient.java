@@ -115,6 +115,15 @@ public final class RoutingHomeClient implements HomeClient {
         presumedLeader = logNodes.get((logNodes.indexOf(node) + 1) % logNodes.size());
     }
 
+    /** A caller's timeout may be shorter than the round trip of the route. */
+    private void skipUnlessLeading(Address target) {
+        prober.probeLeader(target).thenAccept(leads -> {
+            if (!leads && target.equals(selectTarget())) {
+                skipNode(target.node());
+            }
+        });
+    }
+
     /** One request. At most one of its attempts is unsettled at a time. */
     private final class Call<R> {
         private final CompletableFuture<R> result = new CompletableFuture<>();
@@ -170,7 +179,7 @@ public final class RoutingHomeClient implements HomeClient {
                     leaderUnknown = false;
                     result.complete(response);
                 } else {
-                    handleFailure(target.node(), Futures.unwrapFailure(failure));
+                    handleFailure(target, Futures.unwrapFailure(failure));
                 }
             });
         }
@@ -197,11 +206,16 @@ public final class RoutingHomeClient implements HomeClient {
             return watched;
         }
 
-        private void handleFailure(String node, Throwable failure) {
+        private void handleFailure(Address target, Throwable failure) {
+            String node = target.node();
             if (failure instanceof ApiException declined && declined.getStatus() == NOT_LEADER_STATUS) {
                 followHint(node, declined.getReason());
             } else if (failure instanceof CallException lost) {
-                skipNode(node);
+                if (target.via().isEmpty() || context.loop().getNanoTime() - deadlineNanos < 0) {
+                    skipNode(node);
+                } else {
+                    skipUnlessLeading(target);
+                }
                 if (idempotent || !lost.isPossiblyDelivered()) {
                     context.loop().schedule(RETRY_DELAY, this::startAttempt);
                 } else {

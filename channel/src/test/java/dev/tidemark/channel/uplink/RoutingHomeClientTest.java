@@ -136,6 +136,29 @@ class RoutingHomeClientTest {
     }
 
     @Test
+    void keepsARoutedLeaderAfterAShortTimeoutOnlyIfItStillAnswers() {
+        channel.cutLinks("eu", "home");
+        client.setRouteToHome(List.of("asia-1"));
+        assertThat(runUntilDone(callLeader(true), 1000)).isCompleted();
+        declineCount = 0;
+
+        timeOutCall();
+        assertThat(runUntilDone(callLeader(false), 1000)).isCompleted();
+        assertThat(declineCount).isZero();
+
+        channel.network.getProcess("home-3").pause();
+        leader = "home-1";
+        timeOutCall();
+        assertThat(runUntilDone(callLeader(false), 1000)).isCompleted();
+    }
+
+    private void timeOutCall() {
+        CompletableFuture<?> call = client.callLeader(Lane.CONTROL, new CommitProbe(), true, Duration.ofMillis(20));
+        channel.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(call).isCompletedExceptionally();
+    }
+
+    @Test
     void reachesTheLeaderThroughAFollower() {
         channel.network.setPartition((from, to) -> List.of(from, to).containsAll(List.of("eu-index", "home-3")));
 

@@ -27,6 +27,9 @@ public final class WriteSender {
     private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RESEND_DELAY = Duration.ofMillis(25);
 
+    /** A deadline loses 1% of the sample's age, and no refresh succeeds on a route that is slower than its timeout. */
+    private static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(30);
+
     private final HomeClient home;
     private final EventLoop loop;
     private final long senderId;
@@ -87,7 +90,7 @@ public final class WriteSender {
 
         void startAttempt() {
             ClockSample sample = latestSample;
-            if (sample == null) {
+            if (sample == null || loop.getNanoTime() - sample.receivedNanos() > MAX_SAMPLE_AGE.toNanos()) {
                 callLeader(ClockSample.TIMESTAMP_REQUEST);
             } else {
                 sendAttempt(sample);

@@ -42,6 +42,7 @@ class WriteResendTest {
 
     private final ApiException connectionLost = ApiException.unavailable("the connection was lost");
     private SimulatedHome home;
+    private Duration minRouteTimeout = Duration.ZERO;
 
     private void startHome(long seed) {
         home = new SimulatedHome(seed, Map.of());
@@ -53,6 +54,9 @@ class WriteResendTest {
             @Override
             public <R> CompletableFuture<R> callLeader(
                     Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+                if (timeout.isPositive() && timeout.compareTo(minRouteTimeout) < 0) {
+                    return CompletableFuture.failedFuture(connectionLost);
+                }
                 WriteRequest write = (WriteRequest) request;
                 return (write.delivery() == null ? home.send(write) : network.transmitRequest(write))
                         .thenApply(request.getResponseType()::cast)
@@ -189,6 +193,21 @@ class WriteResendTest {
                 .extracting(WriteResult::getHttpStatus)
                 .containsExactly(503);
         assertThat(listSavedSeqNos("a")).hasSize(1);
+    }
+
+    @Test
+    void savesAWriteAfterIdleMinutesInWhichEveryRefreshTimedOut() {
+        startHome(1);
+        minRouteTimeout = Duration.ofSeconds(3);
+        WriteSender sender = createSender(home::send);
+
+        for (String id : List.of("before", "after")) {
+            home.simulation.runFor(Duration.ofMinutes(10));
+            assertThat(home.awaitResponse(sender.sendRequest(
+                            new WriteRequest(List.of(createIndexWrite(id, "{}"))), Duration.ofSeconds(5))))
+                    .extracting(WriteResult::getHttpStatus)
+                    .containsExactly(201);
+        }
     }
 
     @Test
