@@ -1,10 +1,12 @@
 """OP-04: a cut-off region meets `min_watermark` with the history that home has lost in a rollback of all its disks.
 
 The machines also reboot, so no log node can know of the rollback. With --control the disks stay current, and the region
-must follow home afterwards without a backfill.
+must follow home afterwards without a backfill. With --added-region, the old disks predate that region.
 """
 
 import shutil
+import sys
+import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from history_support import get_witness_directory
@@ -13,8 +15,10 @@ from operator_support import (
     create_index,
     kill_nodes,
     refresh_region,
+    run_membership_command,
     run_reseed,
     start_nodes,
+    wait_for_green,
     wait_for_leader,
     wait_for_mismatch,
     write_bulk,
@@ -22,8 +26,9 @@ from operator_support import (
 
 
 def reproduce() -> list[str]:
-    with Cluster("--regions", 2) as cluster:
-        url, region_url = cluster.get_url(), cluster.get_url("us-west")
+    adds_region = "--added-region" in sys.argv
+    with Cluster("--regions", 1 if adds_region else 2) as cluster:
+        url = cluster.get_url()
         data_directory, snapshot_directory = cluster.directory / "data", cluster.directory / "snapshot"
         create_index(url, "listings")
         kill_nodes(cluster, LOG_NODES)
@@ -31,6 +36,11 @@ def reproduce() -> list[str]:
             shutil.copytree(data_directory / node, snapshot_directory / node)
         start_nodes(cluster, LOG_NODES)
         wait_for_leader(url)
+        if adds_region:
+            cluster.run_local("add-region", "us-west")
+            run_membership_command(cluster, "add-region", "us-west")
+            wait_for_green(cluster.get_url("us-west"))
+        region_url = cluster.get_url("us-west")
         write_bulk(url, "listings", {f"listing-{number}": {"price": number} for number in range(100)})
         refresh_region(region_url)
         cluster.run_local("cut", "us-west")
@@ -42,11 +52,16 @@ def reproduce() -> list[str]:
                 shutil.move(snapshot_directory / node, data_directory / node)
         start_nodes(cluster, LOG_NODES)
         wait_for_leader(url)
+        if adds_region:
+            wait_for_green(url)
+            time.sleep(3)
         seq_no = write_bulk(url, "listings", {"new": {"price": 1}})[0]["_seq_no"]
         document_url = f"{region_url}/listings/_doc/new?min_watermark={seq_no}"
         if (status := send_request("GET", document_url).status) != 412:
             return [f"a get with the min_watermark {seq_no} of its write got {status}, expected 412"]
         cluster.run_local("heal")
+        if adds_region and not IS_CONTROL:
+            run_membership_command(cluster, "add-region", "us-west")
         if not IS_CONTROL and wait_for_mismatch(url, "us-west"):
             run_reseed(url)
         if not wait_until(lambda: send_request("GET", document_url).status == 200, 30):

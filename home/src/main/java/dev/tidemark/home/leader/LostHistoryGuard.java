@@ -51,9 +51,11 @@ public final class LostHistoryGuard {
                 .filter(this::followsThisHistory)
                 .forEach(status -> unverifiedRegions.remove(status.region()));
         long seqNo = unusedSeqNo.getAsLong();
-        if (seqNo > proposer.getNextSeqNo() && !unverifiedRegions.isEmpty()) {
+        // A rollback can also have lost the addition of a region.
+        boolean mayLackRegions = catalog.history().findPossibleRestoreSeqNo(proposer.getNextSeqNo() - 1) > 0;
+        if (seqNo > proposer.getNextSeqNo() && (mayLackRegions || !unverifiedRegions.isEmpty())) {
             LOG.info(
-                    "writes continue after seq_no {}, because the regions {} may hold later positions than home",
+                    "writes continue after seq_no {}, because the regions {} or unknown ones may hold later positions than home",
                     seqNo,
                     unverifiedRegions);
             var _ = proposer.proposeCatalog(

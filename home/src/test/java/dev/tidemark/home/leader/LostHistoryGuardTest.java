@@ -70,6 +70,31 @@ class LostHistoryGuardTest {
     }
 
     @Test
+    void skipsPositionsAfterAPossibleRollbackAlthoughEveryKnownRegionFollows() {
+        home.unusedSeqNo = CLOCK_SEQ_NO;
+        home.createIndex("first", "{}");
+        AppliedState saved = home.getApplied();
+        History history = History.EMPTY.appendEpoch(History.createRollbackEpochId(7), 1);
+        home.restoreState(new AppliedState(
+                saved.position(),
+                saved.seqNo(),
+                saved.tick(),
+                new Catalog(
+                        saved.catalog().seqNo(),
+                        history,
+                        saved.catalog().topology(),
+                        List.of(),
+                        saved.catalog().settings())));
+        home.createIndex("listings", "{}");
+        saved.catalog()
+                .topology()
+                .listRegions()
+                .forEach(region -> sendReport(region, "us", home.getApplied().seqNo(), false));
+
+        assertThat(writeDocument()).isGreaterThan(CLOCK_SEQ_NO);
+    }
+
+    @Test
     void keepsPositionsExactAsDoublesUnderAWrongClock() {
         assertThat(LostHistoryGuard.computeUnusedSeqNo(Instant.ofEpochSecond(1_800_000_000)))
                 .isEqualTo(CLOCK_SEQ_NO);
