@@ -9,8 +9,8 @@
 **Fix.** `export` takes the region's position and epochs from the end of its longest relay log, and reads the records above the read point from the logs. Their
 ids are left out of the searched rows, because a second row of one id would fail `if_max_seq_no`.
 
-**Tests.** The script `operator_export_omits_writes_after_last_tick`.
+**Tests.** `IndexExportTest`; the script `operator_export_omits_writes_after_last_tick`.
 
 **Cost.** The end of the log is read twice, and its ids are kept in memory. A dead relay delays an export by 5 s more.
 
-**What remains.** The definition in the file is that of the read point. A catalog change has its own tick, so this matters only in a region whose read point had stalled.
+**Gaps of this fix.** [239](239-export-from-region-with-shorter-log.md) and [249](249-export-misses-late-definition.md).

@@ -60,9 +60,9 @@ final class ExportCommand implements Callable<Integer> {
         Path partialFile = outputFile.resolveSibling(outputFile.getFileName() + ".partial");
         String summary;
         try (RestClient client = gateway.createClient()) {
-            IndexExport export = new IndexExport(gateway.openTarget(client), backup, indexName);
+            IndexExport export = new IndexExport(gateway.openTarget(client), backup, indexName, messages::println);
             try (Writer output = Files.newBufferedWriter(partialFile)) {
-                summary = export.writeRows(output, allowsMissingDeletes, messages::println);
+                summary = export.writeRows(output, allowsMissingDeletes);
             }
         }
         IOUtils.fsync(partialFile, false);

@@ -11,6 +11,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
@@ -47,12 +48,14 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
      * A region at its read point.
      *
      * @param homeEpochs null if home did not answer
+     * @param remoteRelays the voting relays of the other regions
      */
     public record RegionHistory(
             long watermark,
             List<History.Epoch> epochs,
             @Nullable List<History.Epoch> homeEpochs,
             List<String> relays,
+            List<String> remoteRelays,
             List<ServedIndex> indexes,
             Map<Long, ChangePositions> changesByIndexId) {}
 
@@ -121,6 +124,7 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                         point.catalog().history().epochs(),
                         homeEpochs,
                         listRelays(),
+                        listRemoteRelays(),
                         indexes,
                         point.catalog().indexes().stream()
                                 .collect(Collectors.toMap(IndexMetadata::id, IndexMetadata::changes)))));
@@ -133,8 +137,9 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
 
     private <R> CompletableFuture<R> callRelay(RestRequest request, Request<R> call) {
         String node = request.getPathVariable("{node}");
-        if (!listRelays().contains(node)) {
-            throw ApiException.illegalArgument("unknown relay [" + node + "]; expected one of " + listRelays());
+        if (!listRelays().contains(node) && !listRemoteRelays().contains(node)) {
+            throw ApiException.illegalArgument(
+                    "unknown relay [" + node + "]; expected one of " + listRelays() + " or " + listRemoteRelays());
         }
         return context.endpoint().call(new Address(node, Role.RELAY), Lane.BULK, call, SCAN_TIMEOUT);
     }
@@ -181,5 +186,13 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
 
     private List<String> listRelays() {
         return context.getTopology().listNodes(context.node().region(), Role.RELAY);
+    }
+
+    private List<String> listRemoteRelays() {
+        Topology topology = context.getTopology();
+        return topology.listRegions().stream()
+                .filter(region -> !region.equals(context.node().region()))
+                .flatMap(region -> topology.listVotingRelays(region).stream())
+                .toList();
     }
 }

@@ -42,6 +42,7 @@ public final class IndexExport {
 
     private final RestTarget gateway;
     private final Backup backup;
+    private final Consumer<String> log;
     /** Its watermark is the end of the relays' logs. Searches answer at {@code readPointSeqNo}. */
     private final RegionHistory region;
 
@@ -58,13 +59,16 @@ public final class IndexExport {
     private long putCount;
     private long deleteCount;
 
-    /** Fails if the region holds nothing that home or the backup lacks. */
-    public IndexExport(RestTarget gateway, Backup backup, String indexName) throws IOException {
+    /** Fails if the region holds nothing that home or the backup lacks. {@code log} receives what the file may lack. */
+    public IndexExport(RestTarget gateway, Backup backup, String indexName, Consumer<String> log) throws IOException {
         this.gateway = gateway;
         this.backup = backup;
+        this.log = log;
         RegionHistory readPoint = fetchHistory(gateway);
         readPointSeqNo = readPoint.watermark();
-        region = new RelayDeletes(gateway, readPoint, 0).findLogEnd();
+        RegionHistory localEnd = new RelayDeletes(gateway, readPoint, 0).findLogEnd(readPoint.relays(), log);
+        // Regions with one watermark can hold different numbers of records after it.
+        region = new RelayDeletes(gateway, localEnd, 0).findLogEnd(readPoint.remoteRelays(), log);
         History history = new History(region.epochs());
         Catalog backupCatalog = backup.readCatalog();
         sharedBackupSeqNo = history.findCommonSeqNo(
@@ -140,13 +144,12 @@ public final class IndexExport {
     }
 
     /**
-     * Returns a summary of the rows. Fails if the region has lost a tombstone that home may lack, unless {@code allowsMissingDeletes};
-     * {@code log} then receives what the file may lack.
+     * Returns a summary of the rows. Fails if the region has lost a tombstone that home may lack, unless {@code allowsMissingDeletes}.
      */
-    public String writeRows(Writer output, boolean allowsMissingDeletes, Consumer<String> log) throws IOException {
+    public String writeRows(Writer output, boolean allowsMissingDeletes) throws IOException {
         writeLine(output, Map.of(ExportHeader.PROPERTY_NAME, header));
         RelayDeletes logs = new RelayDeletes(gateway, region, header.index().id());
-        exportTail(logs, output, log);
+        exportTail(logs, output);
         long lastMissingSeqNo = logs.scanRecords(
                 Math.max(header.afterSeqNo(), header.index().id()),
                 readPointSeqNo,
@@ -179,7 +182,7 @@ public final class IndexExport {
     }
 
     /** Exports the writes that no search shows. It scans twice, because a file must have only the last row of an id. */
-    private void exportTail(RelayDeletes logs, Writer output, Consumer<String> log) throws IOException {
+    private void exportTail(RelayDeletes logs, Writer output) throws IOException {
         long afterSeqNo = Math.max(header.afterSeqNo(), readPointSeqNo);
         long lastMissingSeqNo = logs.scanRecords(
                 afterSeqNo,

@@ -5,6 +5,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
+import dev.tidemark.tools.ParallelTasks;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,20 +35,40 @@ final class RelayDeletes {
         relays = new ArrayList<>(region.relays());
     }
 
-    /** Returns the region with the position and the epochs at the end of its longest log, which may follow the last tick. */
-    RegionHistory findLogEnd() throws IOException {
+    /**
+     * Returns the region with the position and the epochs at the end of the longest log that continues it, and with that log's relay.
+     *
+     * @param log receives a message if some of {@code candidates} do not answer
+     */
+    RegionHistory findLogEnd(List<String> candidates, Consumer<String> log) throws IOException {
+        RestResponse[] responses = new RestResponse[candidates.size()];
+        ParallelTasks.runAll(
+                responses.length,
+                responses.length,
+                index -> responses[index] = requestPage(candidates.get(index), region.watermark(), false));
         RegionHistory end = region;
-        for (String relay : relays) {
-            DeletePage page = fetchPage(relay, region.watermark(), false);
-            if (page != null && page.headSeqNo() > end.watermark()) {
+        List<String> failedRelays = new ArrayList<>();
+        for (int index = 0; index < responses.length; index++) {
+            DeletePage page = parsePage(responses[index]);
+            if (!responses[index].isSuccessful()) {
+                failedRelays.add(candidates.get(index));
+            } else if (page != null && page.headSeqNo() > end.watermark()) {
+                List<String> sources = Stream.concat(relays.stream(), Stream.of(candidates.get(index)))
+                        .distinct()
+                        .toList();
                 end = new RegionHistory(
                         page.headSeqNo(),
                         page.epochs(),
                         region.homeEpochs(),
-                        region.relays(),
+                        sources,
+                        region.remoteRelays(),
                         region.indexes(),
                         region.changesByIndexId());
             }
+        }
+        if (!failedRelays.isEmpty()) {
+            log.accept(
+                    "the relays " + failedRelays + " do not answer, so the file lacks any write that only they hold");
         }
         return end;
     }
@@ -72,7 +94,7 @@ final class RelayDeletes {
     private @Nullable DeletePage findNextPage(long afterSeqNo, boolean includesPuts) throws IOException {
         DeletePage earliest = null;
         for (String relay : List.copyOf(relays)) {
-            DeletePage page = fetchPage(relay, afterSeqNo, includesPuts);
+            DeletePage page = parsePage(requestPage(relay, afterSeqNo, includesPuts));
             if (page != null && (earliest == null || page.afterSeqNo() < earliest.afterSeqNo())) {
                 earliest = page;
                 relays.remove(relay);
@@ -85,14 +107,17 @@ final class RelayDeletes {
         return earliest;
     }
 
-    /** Returns null if the relay is down, has no further record, or has followed another history. */
-    private @Nullable DeletePage fetchPage(String relay, long afterSeqNo, boolean includesPuts) throws IOException {
-        RestResponse response = gateway.executeWithRetries(
+    private RestResponse requestPage(String relay, long afterSeqNo, boolean includesPuts) throws IOException {
+        return gateway.executeWithRetries(
                 RestRequest.create(
                         "GET",
                         "/_history/" + RestRequest.encodeSegment(relay) + "/deletes?index_id=" + indexId + "&after="
                                 + afterSeqNo + "&puts=" + includesPuts),
                 RELAY_RETRY_TIMEOUT);
+    }
+
+    /** Returns null if the relay is down, has no further record, or has followed another history. */
+    private @Nullable DeletePage parsePage(RestResponse response) {
         if (!response.isSuccessful()) {
             return null;
         }

@@ -40,6 +40,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Exports from a stub of a region without a home, whose relay's log extends beyond the read point. */
@@ -74,9 +76,11 @@ class IndexExportTest {
         }
     }
 
-    @Test
-    void exportsOnlyTheLastWriteOfEachIdThroughTheEndOfTheLog() throws IOException {
-        assertThat(exportLines(createIndex(INDEX_ID, List.of())).stream().skip(1))
+    @ParameterizedTest
+    @ValueSource(strings = {"eu-1", "us-1"})
+    void exportsOnlyTheLastWriteOfEachIdThroughTheEndOfTheLog(String longestRelay) throws IOException {
+        assertThat(exportLines(createIndex(INDEX_ID, List.of()), longestRelay).stream()
+                        .skip(1))
                 .containsExactlyInAnyOrder(
                         "{'_id':'searched','_version':1,'_source':{}}",
                         "{'_id':'deleted','_version':2,'_source':null}",
@@ -105,13 +109,17 @@ class IndexExportTest {
         return new ServedIndex(id, "items", aliases, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode());
     }
 
-    /** Returns the lines with single quotes. {@code headIndex} is the definition at the end of the log. */
     private static List<String> exportLines(ServedIndex headIndex) throws IOException {
+        return exportLines(headIndex, "eu-1");
+    }
+
+    /** Returns the lines with single quotes. {@code headIndex} is the definition at the end of the log. */
+    private static List<String> exportLines(ServedIndex headIndex, String longestRelay) throws IOException {
         HttpServer gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         gateway.createContext("/", exchange -> {
             String requestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-            byte[] body =
-                    Json.MAPPER.writeValueAsBytes(createResponse(exchange.getRequestURI(), requestBody, headIndex));
+            byte[] body = Json.MAPPER.writeValueAsBytes(
+                    createResponse(exchange.getRequestURI(), requestBody, headIndex, longestRelay));
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
             exchange.close();
@@ -121,15 +129,16 @@ class IndexExportTest {
             var manifest = new Backup.Manifest(new UUID(1, 1), 0, BACKUP_SEQ_NO, List.of(), List.of());
             URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
             StringWriter output = new StringWriter();
-            new IndexExport(client.openTarget(url), new Backup(backupDirectory, manifest), "items")
-                    .writeRows(output, false, _ -> {});
+            new IndexExport(client.openTarget(url), new Backup(backupDirectory, manifest), "items", _ -> {})
+                    .writeRows(output, false);
             return output.toString().replace('"', '\'').lines().toList();
         } finally {
             gateway.stop(0);
         }
     }
 
-    private static Object createResponse(URI uri, String requestBody, ServedIndex headIndex) {
+    private static Object createResponse(URI uri, String requestBody, ServedIndex headIndex, String longestRelay) {
+        boolean hasTail = uri.getPath().contains(longestRelay);
         return switch (uri.getPath()) {
             case "/_history" ->
                 new RegionHistory(
@@ -137,12 +146,15 @@ class IndexExportTest {
                         HISTORY.epochs(),
                         null,
                         List.of("eu-1"),
+                        List.of("us-1"),
                         List.of(createIndex(INDEX_ID, List.of())),
                         Map.of());
-            case "/_history/eu-1/indexes" ->
+            case "/_history/eu-1/indexes", "/_history/us-1/indexes" ->
                 new PastIndexes(
-                        HISTORY.epochs(), uri.getQuery().equals("at=" + HEAD_SEQ_NO) ? List.of(headIndex) : null);
-            case "/_history/eu-1/deletes" -> createLogPage(uri.getQuery(), headIndex.id());
+                        HISTORY.epochs(),
+                        hasTail && uri.getQuery().equals("at=" + HEAD_SEQ_NO) ? List.of(headIndex) : null);
+            case "/_history/eu-1/deletes", "/_history/us-1/deletes" ->
+                createLogPage(uri.getQuery(), headIndex.id(), hasTail);
             default ->
                 Map.of(
                         "_replication",
@@ -159,10 +171,14 @@ class IndexExportTest {
         };
     }
 
-    private static DeletePage createLogPage(String query, long indexId) {
+    private static DeletePage createLogPage(String query, long indexId, boolean hasTail) {
         if (!query.contains("after=" + READ_POINT_SEQ_NO)) {
             return new DeletePage(
                     HISTORY.epochs(), BACKUP_SEQ_NO, READ_POINT_SEQ_NO, HEAD_SEQ_NO, List.of(), List.of());
+        }
+        if (!hasTail) {
+            return new DeletePage(
+                    HISTORY.epochs(), READ_POINT_SEQ_NO, READ_POINT_SEQ_NO, READ_POINT_SEQ_NO, List.of(), List.of());
         }
         return new DeletePage(
                 HISTORY.epochs(),
