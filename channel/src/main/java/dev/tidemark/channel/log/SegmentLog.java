@@ -263,6 +263,7 @@ public final class SegmentLog implements AutoCloseable {
                 : head;
         int syncCount = partial ? 0 : pendingSyncs.size();
         long floorSeqNo = retentionFloor.getAsLong();
+        boolean needsSpace = failing;
         diskExecutor.execute(() -> {
             try {
                 synchronized (store) {
@@ -270,7 +271,7 @@ public final class SegmentLog implements AutoCloseable {
                         return;
                     }
                     // Retention runs first, because on a full disk it is what lets the write succeed.
-                    store.enforceRetention(floorSeqNo, loop.getNanoTime());
+                    store.enforceRetention(floorSeqNo, needsSpace, loop.getNanoTime());
                     store.scanSuspectSegments();
                     store.applyWrites(writes, loop.getNanoTime());
                 }

@@ -114,12 +114,16 @@ final class SegmentStore {
                         || nowNanos - segment.getCreatedNanos() > retentionNanos / SEGMENTS_PER_RETENTION);
     }
 
-    /** Deletes the oldest segments that exceed a retention limit and hold no record after {@code floorSeqNo}. */
-    void enforceRetention(long floorSeqNo, long nowNanos) {
+    /**
+     * Deletes the oldest segments that exceed a retention limit and hold no record after {@code floorSeqNo}. With {@code needsSpace}
+     * the size limit ignores that floor, which may rise only after the log has advanced.
+     */
+    void enforceRetention(long floorSeqNo, boolean needsSpace, long nowNanos) {
         long sizeBytes = getSizeBytes();
         for (SegmentFile segment : listSealedSegments()) {
-            boolean expired = sizeBytes > retentionBytes || nowNanos - segment.getModifiedNanos() > retentionNanos;
-            if (!expired || segment.getLastSeqNo() > floorSeqNo) {
+            boolean oversized = sizeBytes > retentionBytes;
+            boolean expired = oversized || nowNanos - segment.getModifiedNanos() > retentionNanos;
+            if (!expired || (segment.getLastSeqNo() > floorSeqNo && !(needsSpace && oversized))) {
                 return;
             }
             segments.remove(segment.getStart().afterSeqNo());

@@ -157,6 +157,20 @@ class SegmentLogTest {
         assertThat(sync).isCompleted();
     }
 
+    @Test
+    void enforcesTheSizeLimitAboveTheFloorWhileWritesFail() {
+        SegmentLog log = openLog(disk, "128kb");
+        log.setRetentionFloor(() -> 0);
+        appendDocuments(log, 400, 100);
+        assertThat(disk.listSegments()).hasSizeGreaterThan(20);
+
+        disk.setFull(true);
+        log.append(history.addDocuments(1, 10, true));
+        simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(disk.listSegments()).hasSizeBetween(6, 10);
+    }
+
     /** Retrying one header after the other would give the first file up, after 30 s. */
     @Test
     void retriesUnreadableHeadersTogether() {
