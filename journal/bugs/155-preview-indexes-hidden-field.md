@@ -12,6 +12,7 @@ than in the active generation (`HiddenFields`).
 
 **Rejected:** demanding `admin` whenever the mappings differ. That would end canaries with `read` keys on every index that hides a field.
 Different analysis settings need no `admin` for the same reason: the field is indexed in both generations.
+Nor do equal mappings under indexing versions 1 and 2, which differ in `copy_to`: release 0.1.0 refuses `_source`, so version 1 hides no field.
 
 **Tests:** `GenerationPreviewTest.needsAnAdminIfItIndexesMoreOfAHiddenField`; the script `security_preview_returns_unindexed_values`.
 

@@ -9,6 +9,6 @@ previews got 503.
 
 **Fix:** It withholds none from the catalog on at which any region has switched, because every stored document then fits.
 
-**Tests:** Only the script `rebuild_preview_refused_after_correction`.
+**Tests:** `RebuildRecoveryTest.errorOfADeletedDocumentWithholdsNoPreviewOnceAnotherRegionHasSwitched`; the script `rebuild_preview_refused_after_correction`.
 
 **Cost:** None known.

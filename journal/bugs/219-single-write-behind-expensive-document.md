@@ -7,7 +7,7 @@
 **Cause:** A gateway sends concurrent single writes as one request. Home defers a whole request while it checks an expensive document
 ([36](036-slow-analysis-stops-writes.md)), and answers it as a whole.
 
-**Fix:** A document of over 8 KiB has a request of its own.
+**Fix:** A document of over 8 KiB has a request of its own. The slowest write then took 0.19 s, in one run.
 
 **Tests:** `WriteForwarderTest`; the script `stress_request_delays_single_writes document`.
 

@@ -8,7 +8,7 @@ the node would count as paused, but a busy thread does so only after 30 s.
 **Cause:** The I/O thread decoded each response, of about 70 MB of numbers, before it read the next frame of any of its connections.
 
 **Fix:** Other threads decode a response of 4 MB or more on the request lane (`LargeResponseDecoder`). They take one per connection at a time. A second one is
-still decoded by the I/O thread, so that TCP holds its sender back.
+still decoded by the I/O thread, so that TCP holds its sender back. The slowest write then took 0.34 s, in one run.
 
 **Tests:** `LargeResponseTest`; the script `stress_request_delays_single_writes aggregations`.
 

@@ -9,6 +9,8 @@
 **Fix:** The mappings are copied once. Before either step, also on a gateway, the paths of all keys may have 16 Mi characters. A key counts once per dotted part, because
 each level makes a copy of its remainder.
 
-**Tests:** `LayoutsTest.refusesKeysWhoseExpansionIsOutOfProportion`; the script `stress_definition_parsing_ends_leaders`.
+A `stemmer_override` rule of 100 kB did the same, also in `_analyze`, because its stem is repeated for each word. Those repetitions have the same limit.
+
+**Tests:** `LayoutsTest.refusesKeysWhoseExpansionIsOutOfProportion` and `refusesAStemThatIsRepeatedOutOfProportion`; the script `stress_definition_parsing_ends_leaders`.
 
 **Cost:** The new limit.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """One index definition under 4 MiB exhausts the 1 GB heap of the leader, and then of the next leader (LM-06, LM-10).
 
-Cases: nested_mapping, setting_prefix. --control sends as many fields or settings, without the depth or the long prefix.
+Cases: nested_mapping, setting_prefix, stemmer_rule, and analyze, which ends a gateway. --control sends as many fields,
+settings or words, without the depth, the long prefix or the long stem.
 """
 
 from harness import IS_CONTROL, run_reproduction, send_request, wait_until
@@ -35,5 +36,30 @@ def send_setting_prefix(cluster: StressCluster) -> str:
     return send_definition(cluster, "second", {"settings": {prefix: {str(number): 1 for number in range(330_000)}}})
 
 
+def create_stemmer_filter(word_count: int, stem_length: int) -> dict:
+    return {
+        "type": "stemmer_override",
+        "rules": ["a," * word_count + "a=>€" + "b" * (1 if IS_CONTROL else stem_length)],
+    }
+
+
+def send_stemmer_rule(cluster: StressCluster) -> str:
+    analysis = {"filter": {"stems": create_stemmer_filter(25_000, 50_000)}}
+    return send_definition(cluster, "third", {"settings": {"analysis": analysis}})
+
+
+def analyze_with_stemmer_rule(cluster: StressCluster) -> str:
+    body = {"text": "a", "tokenizer": "standard", "filter": [create_stemmer_filter(16_000, 32_000)]}
+    print(f"  {describe_response(send_request('POST', f'{cluster.get_url()}/_analyze', body, timeout=60))}")
+    return wait_until(cluster.describe_exits, 2)
+
+
+CASES = {
+    "nested_mapping": send_nested_mapping,
+    "setting_prefix": send_setting_prefix,
+    "stemmer_rule": send_stemmer_rule,
+    "analyze": analyze_with_stemmer_rule,
+}
+
 if __name__ == "__main__":
-    run_reproduction(lambda: run_cases({"nested_mapping": send_nested_mapping, "setting_prefix": send_setting_prefix}))
+    run_reproduction(lambda: run_cases(CASES))

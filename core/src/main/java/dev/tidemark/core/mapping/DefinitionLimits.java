@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** The limits on a new index definition, which are checked before it is compiled. A stored one is exempt. Each throws status 400. */
@@ -16,7 +17,7 @@ final class DefinitionLimits {
     private static final int MAX_SOURCE_PATTERN_COUNT = 1024;
     private static final int MAX_FORMAT_LENGTH = 1000;
 
-    private static final int MAX_EXPANDED_PATH_LENGTH = 16 << 20;
+    private static final int MAX_EXPANDED_LENGTH = 16 << 20;
 
     /** Jackson parses 500 levels by default, and responses and exports add some to a definition. */
     private static final int MAX_JSON_DEPTH = 400;
@@ -52,6 +53,15 @@ final class DefinitionLimits {
     static void checkAnalysis(JsonNode analysis) {
         checkCount(
                 "[analysis]", analysis.valueStream().mapToInt(JsonNode::size).sum(), MAX_COMPONENT_COUNT, "components");
+        checkCount(
+                "the expansion of [rules]",
+                analysis.findValues("rules").stream()
+                        .flatMap(rules -> rules.isArray() ? rules.valueStream() : Stream.of(rules))
+                        .filter(JsonNode::isString)
+                        .mapToLong(rule -> countRepeatedStemCharacters(rule.asString()))
+                        .sum(),
+                MAX_EXPANDED_LENGTH,
+                "characters");
         analysis.forEachEntry((kind, components) -> components.forEachEntry((name, definition) -> {
             String subject = "[analysis." + kind + "." + name + "]";
             checkCount(
@@ -73,7 +83,7 @@ final class DefinitionLimits {
         checkCount(
                 "the expansion of the definition's keys",
                 countPathCharacters(definition, 0),
-                MAX_EXPANDED_PATH_LENGTH,
+                MAX_EXPANDED_LENGTH,
                 "characters");
     }
 
@@ -95,6 +105,16 @@ final class DefinitionLimits {
         if (path.length() > MAX_PATH_LENGTH) {
             checkCount("the path [" + path.substring(0, 100) + "...]", path.length(), MAX_PATH_LENGTH, "characters");
         }
+    }
+
+    /** {@code stemmer_override} repeats the stem of {@code rule} for each of its words. */
+    private static long countRepeatedStemCharacters(String rule) {
+        int arrowIndex = rule.indexOf("=>");
+        return rule.chars()
+                        .limit(Math.max(0, arrowIndex))
+                        .filter(character -> character == ',')
+                        .count()
+                * (rule.length() - arrowIndex);
     }
 
     private static int computeDepth(JsonNode node) {

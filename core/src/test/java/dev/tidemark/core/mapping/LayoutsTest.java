@@ -165,6 +165,15 @@ class LayoutsTest {
         }
     }
 
+    @Test
+    void refusesAStemThatIsRepeatedOutOfProportion() {
+        String rule = "a,".repeat(2000) + "a => " + "b".repeat(10_000);
+        assertThatThrownBy(() -> parseLayout(
+                        "{'settings': {'analysis.filter.f': {'type': 'stemmer_override', 'rules': ['" + rule + "']}}}",
+                        null))
+                .hasMessageContaining("the expansion of [rules]");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {"english", "porter2", "german", "light_german", "minimal_french", "lithuanian", "czech", "arabic"
