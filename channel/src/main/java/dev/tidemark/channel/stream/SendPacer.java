@@ -61,7 +61,7 @@ final class SendPacer {
     private long roundMinimumNanos = Long.MAX_VALUE;
     private boolean limited;
     private boolean blocked;
-    private boolean previouslyBlocked;
+    private boolean previouslyConstrained;
     private boolean probing;
     private long probeEndBytes = PROBE_BYTES;
     private double probedBytesPerSecond;
@@ -161,14 +161,15 @@ final class SendPacer {
         roundStartNanos = nowNanos;
         roundStartReceivedBytes = receivedBytes;
         roundMinimumNanos = Long.MAX_VALUE;
+        previouslyConstrained = limited || blocked;
         limited = false;
-        previouslyBlocked = blocked;
         blocked = false;
     }
 
     private double computeNextRate(double deliveredBytesPerSecond, long nowNanos) {
-        // One blocked round may be a pause of the subscriber, after which the link is as fast as before.
-        boolean backlogged = limited || (blocked && previouslyBlocked);
+        // The first such round does not measure the link. It mostly delivers what was sent before the backlog, or
+        // contains a pause of the subscriber.
+        boolean backlogged = (limited || blocked) && previouslyConstrained;
         long queueNanos = roundMinimumNanos - baseNanos;
         double steadyRate = Math.min(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
         double carriedRate = (backlogged ? MIN_DECREASE_FACTOR : SMOOTHING_RATE_FACTOR) * steadyRate;

@@ -13,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bursts that take seconds to cross the link. */
 class SlowLinkTest {
@@ -36,6 +37,23 @@ class SlowLinkTest {
 
         assertThat(recorder.pollMaxLag())
                 .isLessThan(transferTime.multipliedBy(5).dividedBy(4));
+    }
+
+    /** The writes are those that flow control admits after a pause. The added delay represents a busy host. */
+    @ParameterizedTest
+    @ValueSource(ints = {8_000, 8_100, 8_200, 8_300})
+    void keepsTheRateOfTheLinkForABurstAfterAnIdlePeriod(int idleMs) {
+        link.setCapacity(20);
+        channel.startNodes();
+        LagRecorder recorder = new LagRecorder(channel, () -> channel.getSyncedSeqNo("eu-2"));
+        recorder.runWrites(Duration.ofSeconds(2), 30_000);
+        recorder.runWrites(Duration.ofMillis(idleMs), 25);
+        link.setAddedDelay(Duration.ofMillis(200));
+        recorder.runWrites(Duration.ofMillis(400), 165_000);
+        recorder.runWrites(Duration.ofSeconds(2), 42_500);
+        recorder.runWrites(Duration.ofSeconds(4), 32_500);
+
+        assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(2_500));
     }
 
     @ParameterizedTest
