@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heldTicks the ticks at which it has an exact, open reader, ascending. A tick past a backfill or a peer copy
  *     is listed only once an exact commit precedes it.
- * @param appliedSeqNo the end of the gapless prefix that it has applied
+ * @param appliedSeqNo how far it has applied the stream, for flow control. It also advances between ticks.
  * @param replayFloorSeqNo the position of the oldest commit that it may reopen; relays keep the log from there
  * @param exactFromSeqNo the position of its first exact commit after its latest backfill, or 0
  * @param documentsDone the documents that the current backfill has copied; otherwise the live document count

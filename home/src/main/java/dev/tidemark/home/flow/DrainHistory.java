@@ -5,7 +5,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The total cost that one region had applied at each of its recent advances. An overloaded replica advances in large
+ * The total cost that one region had applied at each of its recent advances. A slow link advances in large
  * steps, so every rate is measured from an advance. Times are in seconds. Not thread-safe.
  */
 final class DrainHistory {

@@ -12,6 +12,9 @@ final class RegionRateLimit {
     /** The backlog's age, beyond a tick interval, at which the limit equals the capacity. */
     private static final double TARGET_AGE_SECONDS = 1.5;
 
+    /** The same once a queue stands. A replica's records become searchable up to eight ticks after it has reported them. */
+    private static final double SATURATED_TARGET_AGE_SECONDS = 1.2;
+
     /** The limit would bring the backlog to its target in this time. */
     private static final double CORRECTION_SECONDS = 0.6;
 
@@ -105,6 +108,11 @@ final class RegionRateLimit {
         return time - latest.time() > reportTimeout ? State.UNREACHABLE : state;
     }
 
+    /** Returns whether the region is unreachable, or has returned with an old backlog. */
+    boolean hasOutage(double time) {
+        return getState(time) == State.UNREACHABLE || isRecoveringFromOutage();
+    }
+
     /** Returns the limit as of the last report, which may be infinite or below the minimum rate. */
     double getLimit(double time) {
         return getState(time) == State.UNREACHABLE
@@ -150,13 +158,15 @@ final class RegionRateLimit {
         }
         DrainHistory.Interval sample = history.getLastInterval(SAMPLE_SECONDS);
         boolean stalled = latest.time() - sample.endTime() > 2 * Math.max(SAMPLE_SECONDS, sample.getSeconds());
+        boolean seemsImpaired = stalled || isBelowMinimumRate(sample.getRate());
         if (state == State.CURRENT) {
-            return stalled || isBelowMinimumRate(sample.getRate()) ? State.IMPAIRED : State.SATURATED;
+            return seemsImpaired ? State.IMPAIRED : State.SATURATED;
         }
         if (state == State.SATURATED) {
-            // An overloaded replica advances in steps of seconds, so one long step must not release the writers.
+            // A slow link, or a replica with large records, advances in steps of seconds, so one long step must not
+            // release the writers.
             double trendSeconds = Math.min(TREND_WINDOW_SECONDS, SAMPLE_SECONDS + getStateSeconds());
-            return isBelowMinimumRate(history.computeRate(latest.time() - trendSeconds, latest.time()))
+            return seemsImpaired && isBelowMinimumRate(history.computeRate(latest.time() - trendSeconds, latest.time()))
                     ? State.IMPAIRED
                     : State.SATURATED;
         }
@@ -231,7 +241,8 @@ final class RegionRateLimit {
                 && (state != State.CURRENT || !isBelowMinimumRate(sample.getRate()));
         double maxRate = usesSample ? sample.getRate() : Double.POSITIVE_INFINITY;
         double windowRate = Math.min(capacity, maxRate);
-        double window = windowRate * (TARGET_AGE_SECONDS + tickInterval);
+        double targetAge = state == State.SATURATED ? SATURATED_TARGET_AGE_SECONDS : TARGET_AGE_SECONDS;
+        double window = windowRate * (targetAge + tickInterval);
         double backlogLimit = Math.max(
                 windowRate + (window - latest.backlogCost()) / CORRECTION_SECONDS,
                 MIN_LIMIT_RATIO * Math.min(drainRate, maxRate));

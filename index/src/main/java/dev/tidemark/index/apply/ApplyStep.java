@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /** Applies consecutive batches, of which only the final state will be read: the last record per id. */
 final class ApplyStep {
@@ -18,15 +19,15 @@ final class ApplyStep {
 
     private ApplyStep() {}
 
-    /** Passes the document records after {@code afterSeqNo} to {@code sink}, and returns their count. */
+    /** Passes the document records after {@code afterSeqNo} to {@code sink} in the order of the log, and returns their count. */
     static int applyBatches(List<Batch> batches, long afterSeqNo, RecordSink sink) throws IOException {
-        Map<String, DocumentRecord> lastRecords = new LinkedHashMap<>();
+        SequencedMap<String, DocumentRecord> lastRecords = new LinkedHashMap<>();
         long bufferedBytes = 0;
         int recordCount = 0;
         for (Batch batch : batches) {
             for (LogRecord record : batch.decodeRecords()) {
                 if (record instanceof DocumentRecord document && document.seqNo() > afterSeqNo) {
-                    DocumentRecord replaced = lastRecords.put(document.id(), document);
+                    DocumentRecord replaced = lastRecords.putLast(document.id(), document);
                     bufferedBytes += estimateBytes(document) - (replaced == null ? 0 : estimateBytes(replaced));
                     recordCount++;
                 }

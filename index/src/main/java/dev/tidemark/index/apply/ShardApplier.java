@@ -65,6 +65,10 @@ public final class ShardApplier {
     private @Nullable Checkpoint gap;
     private @Nullable Tick appliedTick;
     private long appliedSeqNo;
+
+    /** The last record that a step has passed to the writer. The step's thread writes it. */
+    private volatile long lastRecordSeqNo;
+
     private long dispatchedSeqNo;
     private long exactFromSeqNo;
     private History history;
@@ -110,6 +114,11 @@ public final class ShardApplier {
     public StreamPosition getPosition() {
         return new StreamPosition(
                 appliedSeqNo, appliedTick, history, exactFromSeqNo, backfill == null ? null : backfill.getProgress());
+    }
+
+    /** Returns the position that includes the running step's records, since a step of a slow replica takes seconds. */
+    public long getProgressSeqNo() {
+        return Math.max(appliedSeqNo, lastRecordSeqNo);
     }
 
     /** Returns the position after which the writer holds no record. */
@@ -190,8 +199,14 @@ public final class ShardApplier {
         RecordSink sink = backfill == null
                 ? record -> writer.applyRecord(record, ShardWriter.Mode.LIVE)
                 : backfill.beginLiveStep(endSeqNo);
-        TaskScope.Action applyBatches = () ->
-                environment.metrics().appliedRecords().increment(ApplyStep.applyBatches(batches, afterSeqNo, sink));
+        RecordSink trackingSink = record -> {
+            sink.applyRecord(record);
+            lastRecordSeqNo = record.seqNo();
+        };
+        TaskScope.Action applyBatches = () -> environment
+                .metrics()
+                .appliedRecords()
+                .increment(ApplyStep.applyBatches(batches, afterSeqNo, trackingSink));
         if (endTick == null || !isSnapshotDue()) {
             scope.submitAction(environment.executor(), applyBatches, () -> {
                 finishStep(batches, endSeqNo, endTick);

@@ -318,7 +318,7 @@ final class Replica {
                 shard,
                 following ? ReplicaStatus.State.FOLLOWING : ReplicaStatus.State.BACKFILLING,
                 ticks,
-                position.map(StreamPosition::seqNo).orElse(0L),
+                feed.getProgressSeqNo(),
                 getReplayFloorSeqNo(),
                 heldTicks
                         .findNewest(getUnreportedSeqNo() - 1)

@@ -208,6 +208,13 @@ final class ShardFeed implements ShardApplier.Owner {
                 phase instanceof Streaming(ShardApplier applier) ? applier.getPosition() : idlePosition);
     }
 
+    /** Returns the position that flow control follows, or 0 while there is none. */
+    long getProgressSeqNo() {
+        return phase instanceof Streaming(ShardApplier applier)
+                ? applier.getProgressSeqNo()
+                : findPosition().map(StreamPosition::seqNo).orElse(0L);
+    }
+
     /** A replica that lacks only the changes in a gap counts at least one, so that an empty peer yields to it. */
     long getDocumentsDone() {
         return findPrefetchedCommit()
