@@ -8,12 +8,9 @@ under `timeout: 1s`. A slow dry run blocked the next one.
 **Cause:** A rescan of `html_strip` takes about 12 ns, and counted as one step. Each clause had its own budget, and so had
 each document of a dry run's page.
 
-**Fix:** Partly fixed. A rescan counts 16 steps, the full-text clauses of a search share 25,000,000, and a page of a dry run
+**Fix:** A rescan counts 16 steps, the full-text clauses of a search share 25,000,000, and a page of a dry run
 ends after 2 s. The normalizers of `term` and `terms` values at first kept a budget for each value. The whole parsing of a search's
 queries now runs in one budget, and that of its suggesters in another.
-
-Still open: a document just within the limit occupies its replicas for seconds, and flow control counts its bytes, not its
-steps. Nothing was tried for that.
 
 **Tests:** `AnalysisLimitsTest.limitsTheRescansOfUnclosedTags`; the script `stress_analysis_within_step_limit`, which alone
 covers the search and the dry run; `SearchBudgetsTest.sharesOneAnalysisBudgetAmongNormalizedValuesAndAmongSuggesters` and the script
@@ -24,4 +21,22 @@ covers the search and the dry run; `SearchBudgetsTest.sharesOneAnalysisBudgetAmo
 **Rejected or tried in vain:** A limit in proportion to a document's size, of 25,000,000 steps and 2,000 per byte: it refused
 documents well within the documented limits on tokens and patterns.
 
-The script `stress_accepted_documents_delay_replicas` shows what remains, and is expected to fail: 74 such documents in one bulk took 8.0 s, while 16 took 1.4 s.
+## Flow control counted bytes, not steps
+
+**How it showed:** 74 documents just within the limit, in one bulk, were searchable after 8.0 s.
+
+**Cause:** Each cost 8 writes and a quarter of a second. Home did not even analyze a document that was too short to reach the limit,
+although 7 kB of unclosed tags take 196,000,000 steps.
+
+**Fix:** Home counts the steps of each document, and also analyzes short texts if their analyzer can take over 128 steps per byte. 16 steps cost as much
+as a byte, up to 256 KiB. The remaining steps enter `AnalysisWindow`. While 50,000,000 are unapplied in a connected region, a request whose next document has
+such steps leaves the queue.
+
+**Tests:** `FlowControlTest.chargesDocumentsByTheirStepsOfAnalysis` and `doesNotSlowOtherWritesForDocumentsThatAwaitTheirAnalysis`: 6.7 to 10.1 s of lag
+before, and under 2.5 s now. The script `stress_accepted_documents_delay_replicas`.
+
+**Cost:** The script's bulk saved 21 documents within `write.queue_timeout`, not 74; the rest got 429. While a connected region is stalled, the window opens only every 5 s.
+Home now analyzes every text under `html_strip`, a wide n-gram filter or the `keyword` tokenizer; that was not measured.
+
+**Rejected:** Charging all steps as cost. One document would then hold back every other writer for seconds. And a rate that many shards have reached with plain documents
+would still admit several such documents a second for one shard.

@@ -41,6 +41,14 @@ public final class AnalysisBudget {
         return callWithin(MAX_STEP_COUNT, () -> createLimitError(subject, MAX_STEP_COUNT), task);
     }
 
+    /** Runs {@code task} within the enclosing budgets, and returns the steps that it has taken. */
+    public static long countSteps(Runnable task) {
+        return callUnlimited(0, () -> {
+            task.run();
+            return Long.MAX_VALUE - CURRENT.get().remainingStepCount;
+        });
+    }
+
     public static AnalysisBudget createQueryBudget() {
         return new AnalysisBudget(
                 MAX_QUERY_STEP_COUNT, () -> createLimitError("the query texts", MAX_QUERY_STEP_COUNT), 0);

@@ -50,6 +50,9 @@ public final class Schema {
     /** The longest name or pattern by which a search may refer to fields that are not in the mapping. */
     private static final int MAX_SEARCHED_NAME_LENGTH = 4096;
 
+    /** An analyzer with a lower bound is cheap for any text, so that counting its steps is not worthwhile. */
+    private static final double MAX_UNCOUNTED_STEPS_PER_BYTE = 128;
+
     private static final SchemaCache CACHE = new SchemaCache();
 
     private final int indexingVersion;
@@ -64,6 +67,7 @@ public final class Schema {
     private final double maxTokensPerByte;
     private final double maxStepsPerByte;
     private final double maxIndexingWeight;
+    private final boolean hasExpensiveAnalyzer;
     private final Analyzer analyzer = new FieldAnalyzer();
 
     Schema(Layout layout) {
@@ -91,6 +95,7 @@ public final class Schema {
         maxStepsPerByte = computeMaxCost(FieldMapping::getMaxStepsPerByte)
                 + (templates == null ? 0 : templates.countSteps(DefinitionLimits.MAX_PATH_LENGTH) / 2.0);
         maxIndexingWeight = computeMaxCost(Schema::getIndexingWeight);
+        hasExpensiveAnalyzer = fields.stream().anyMatch(Schema::isAnalyzerExpensive);
         compressesSources = settings.path("codec").asString("").matches("(?i)best_compression|zlib|zstd|zstd_no_dict");
         sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
     }
@@ -171,14 +176,39 @@ public final class Schema {
             long maxStepCount,
             int exemptCharacterCount,
             Function<ApiException, RuntimeException> stepErrorMapper) {
-        if (source.length * maxTokensPerByte > maxTokenCount
-                || (maxStepCount < Long.MAX_VALUE && source.length * maxStepsPerByte > maxStepCount)) {
+        if (mayExceedLimits(source, maxTokenCount, maxStepCount)) {
             AnalysisBudget.callWithin(
                     maxStepCount,
                     () -> stepErrorMapper.apply(AnalysisBudget.createLimitError("document [" + id + "]", maxStepCount)),
                     exemptCharacterCount,
                     () -> countFields(id, source, new TokenCounter(id, analyzer, maxTokenCount)));
         }
+    }
+
+    private boolean mayExceedLimits(byte[] source, int maxTokenCount, long maxStepCount) {
+        return source.length * maxTokensPerByte > maxTokenCount
+                || (maxStepCount < Long.MAX_VALUE && source.length * maxStepsPerByte > maxStepCount);
+    }
+
+    /**
+     * Charges the current {@link AnalysisBudget} for those texts of {@code source} that may be expensive, unless {@link
+     * #checkLimits} analyzes them. {@code source} is valid.
+     */
+    public void chargeUncheckedAnalysis(String id, byte[] source) {
+        if (!hasExpensiveAnalyzer
+                || mayExceedLimits(source, TokenCounter.MAX_TOKEN_COUNT, AnalysisBudget.MAX_STEP_COUNT)) {
+            return;
+        }
+        TokenCounter counter = new TokenCounter(id, analyzer, Integer.MAX_VALUE);
+        callUnlimited(() -> countFields(id, source, field -> {
+            if (isAnalyzerExpensive(mappingsByPath.get(field.name()))) {
+                counter.accept(field);
+            }
+        }));
+    }
+
+    private static boolean isAnalyzerExpensive(@Nullable Mapping mapping) {
+        return mapping instanceof TextMapping text && text.getMaxStepsPerByte() > MAX_UNCOUNTED_STEPS_PER_BYTE;
     }
 
     /** Returns the fields that a replica omits from a document of indexing version 1, whose terms could exhaust its heap. */

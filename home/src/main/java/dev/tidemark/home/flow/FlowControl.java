@@ -44,6 +44,9 @@ public final class FlowControl {
 
     private final Set<String> unreportedRegions = new HashSet<>();
 
+    private final Map<String, Long> drainedSeqNosByRegion = new LinkedHashMap<>();
+    private final AnalysisWindow analysisWindow = new AnalysisWindow();
+
     private double availableCost;
     private double refillTime;
     private double averageRateLimit = Double.POSITIVE_INFINITY;
@@ -82,7 +85,9 @@ public final class FlowControl {
         double writeRate = measureWriteRate(loop.getNanoTime());
         RegionRateLimit limit = regionLimits.computeIfAbsent(region, _ -> createLimit(writeRate));
         RegionRateLimit.State previous = limit.getState(getTime());
-        limit.updateProgress(measureProgress(Math.min(syncedSeqNo, appliedSeqNo)), writeRate);
+        long drainedSeqNo = Math.min(syncedSeqNo, appliedSeqNo);
+        drainedSeqNosByRegion.put(region, drainedSeqNo);
+        limit.updateProgress(measureProgress(drainedSeqNo), writeRate);
         RegionRateLimit.State state = limit.getState(getTime());
         if (state != previous
                 && (state == RegionRateLimit.State.IMPAIRED || previous == RegionRateLimit.State.IMPAIRED)) {
@@ -128,6 +133,24 @@ public final class FlowControl {
     /** Charges an admitted record. The budget may become negative, so that a record of any size is admitted. */
     public void chargeCost(double cost) {
         availableCost -= cost;
+    }
+
+    /** Charges the admitted record at {@code seqNo} for the steps of analysis that its cost does not cover. */
+    public void chargeExcessSteps(long seqNo, long stepCount) {
+        if (stepCount > 0) {
+            analysisWindow.addRecord(seqNo, stepCount, getTime());
+        }
+    }
+
+    /** Returns whether a record with such steps may be admitted now. A region in or after an outage is not awaited. */
+    public boolean admitsExcessSteps() {
+        double time = getTime();
+        long appliedSeqNo = regionLimits.entrySet().stream()
+                .filter(entry -> !entry.getValue().hasOutage(time))
+                .mapToLong(entry -> drainedSeqNosByRegion.getOrDefault(entry.getKey(), 0L))
+                .reduce(Long.MAX_VALUE, Math::min);
+        analysisWindow.releaseRecords(appliedSeqNo, time);
+        return !analysisWindow.isFull();
     }
 
     private RegionRateLimit.Progress measureProgress(long drainedSeqNo) {

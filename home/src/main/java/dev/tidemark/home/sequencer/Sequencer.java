@@ -40,6 +40,7 @@ public final class Sequencer {
     private static final long MAX_RECENT_BYTES = FixedPool.RECENT_WRITES.getBytes();
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
     private static final Duration STORE_RETRY_DELAY = Duration.ofMillis(100);
+    private static final Duration ANALYSIS_WINDOW_POLL_INTERVAL = Duration.ofMillis(20);
 
     /** The requests with deferred checks share their threads in turns of this length. */
     private static final Duration DEFERRED_CHECK_QUANTUM = Duration.ofMillis(100);
@@ -280,6 +281,9 @@ public final class Sequencer {
                 suspendRequest(item, operations -> runDeferredChecks(item.request(), operations));
             case Resolution.StoreFailed _ ->
                 suspendRequest(item, _ -> term.loop().schedule(STORE_RETRY_DELAY, () -> resumeRequest(item.request())));
+            case Resolution.Changed change
+            when change.cost().excessStepCount() > 0 && !flowControl.admitsExcessSteps() ->
+                suspendRequest(item, _ -> awaitAnalysisWindow(item.request()));
             case Resolution.Changed change -> {
                 WriteCondition condition = item.getOperation().condition();
                 proposer.prepareWrite(change.key().indexId(), condition != null && condition.restoresLostWrite());
@@ -290,13 +294,14 @@ public final class Sequencer {
                     completeItem(item, OVERSIZED_RESULT);
                     return;
                 }
-                double cost = FlowControl.computeCost(change.weightedBytes());
+                double cost = FlowControl.computeCost(change.cost().weightedBytes());
                 flowControl.chargeCost(cost);
+                flowControl.chargeExcessSteps(record.seqNo(), change.cost().excessStepCount());
                 recentWrites.addState(change.key(), state);
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.proposeDocument(record, change.delta(), recordBytes, cost);
-                queue.updateExpectedRecordBytes(item, change.weightedBytes());
+                queue.updateExpectedRecordBytes(item, change.cost().weightedBytes());
                 completeItem(item, result);
             }
         }
@@ -318,11 +323,27 @@ public final class Sequencer {
         sequenceSlices();
     }
 
+    /** Resumes {@code request} once flow control admits its next record, or it has timed out. */
+    private void awaitAnalysisWindow(PendingRequest request) {
+        term.loop().schedule(ANALYSIS_WINDOW_POLL_INTERVAL, () -> {
+            if (flowControl.admitsExcessSteps()
+                    || isOverdue(request, term.loop().getNanoTime())) {
+                resumeRequest(request);
+            } else {
+                awaitAnalysisWindow(request);
+            }
+        });
+    }
+
+    private boolean isOverdue(PendingRequest request, long nanoTime) {
+        return request.isExpired(nanoTime) || nanoTime - request.getArrivalNanos() > queueTimeout.toNanos();
+    }
+
     private void runDeferredChecks(PendingRequest request, List<WriteOperation> operations) {
         WriteSchema checkedSchema = refreshSchema();
         term.deferredCheckWorkers().execute(() -> {
             long startNanos = term.loop().getNanoTime();
-            if (!request.isExpired(startNanos) && startNanos - request.getArrivalNanos() <= queueTimeout.toNanos()) {
+            if (!isOverdue(request, startNanos)) {
                 request.setSourceChecks(preparer.runDeferredChecks(
                         operations,
                         checkedSchema,

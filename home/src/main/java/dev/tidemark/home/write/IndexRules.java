@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.AnalysisBudget;
 import dev.tidemark.core.mapping.DeletedIdPolicy;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.home.catalog.CatalogEditor;
@@ -62,14 +63,15 @@ final class IndexRules {
 
     /**
      * Throws status 400 unless {@code source} is within the limits, and every generation in use can index it. Returns the highest
-     * {@link Schema#computeWeightedBytes} of those generations.
+     * cost under those generations.
      */
-    int validateSource(String id, byte[] source, SourceChecks checks) {
+    IndexingCost validateSource(String id, byte[] source, SourceChecks checks) {
         return validateMembers(id, source, source, null, checks);
     }
 
     /** As {@link #validateSource} for the result of merging {@code patch} into {@code base}. */
-    int validateMerged(String id, SourceMerger.Merged merged, byte[] patch, DocumentState base, SourceChecks checks) {
+    IndexingCost validateMerged(
+            String id, SourceMerger.Merged merged, byte[] patch, DocumentState base, SourceChecks checks) {
         // A source that is newer than every generation has passed all of them, and a top-level member is valid or not
         // by itself. A member that was merged, such as a geo point, depends on both sides.
         byte[] changedMembers = base.seqNo() <= newestGenerationSeqNo || merged.nested() ? merged.source() : patch;
@@ -122,19 +124,23 @@ final class IndexRules {
         }
     }
 
-    private int validateMembers(
+    private IndexingCost validateMembers(
             String id, byte[] source, byte[] changedMembers, @Nullable Update update, SourceChecks checks) {
         checkLength(id, source);
         return checks.runCheck(
                 new SourceChecks.Key(rules, id, ByteBuffer.wrap(source), ByteBuffer.wrap(changedMembers), update),
                 () -> {
                     int weightedBytes = 0;
+                    long stepCount = 0;
                     for (SchemaRule rule : rules) {
-                        checkLimits(rule.schema(), id, source, update);
-                        rule.schema().checkMembers(id, changedMembers, maxNestingDepth, rule.enforcesStrict());
+                        stepCount = Math.max(stepCount, AnalysisBudget.countSteps(() -> {
+                            checkLimits(rule.schema(), id, source, update);
+                            rule.schema().checkMembers(id, changedMembers, maxNestingDepth, rule.enforcesStrict());
+                            rule.schema().chargeUncheckedAnalysis(id, source);
+                        }));
                         weightedBytes = Math.max(weightedBytes, rule.schema().computeWeightedBytes(id, source));
                     }
-                    return weightedBytes;
+                    return IndexingCost.computeCost(weightedBytes, stepCount);
                 });
     }
 }

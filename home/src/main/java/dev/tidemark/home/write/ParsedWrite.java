@@ -29,7 +29,7 @@ public final class ParsedWrite {
     private final WriteCondition condition;
     private final @Nullable UpdateBody update;
     private final SourceChecks checks;
-    private final int bodyWeightedBytes;
+    private final IndexingCost bodyCost;
 
     private ParsedWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {
         this.operation = operation;
@@ -40,10 +40,9 @@ public final class ParsedWrite {
         index = schema.getIndexRules(operation.indexName());
         key = new DocumentKey(index.getIndexId(), operation.id());
         this.checks = checks;
-        bodyWeightedBytes =
-                operation.type() == WriteOperation.Type.INDEX || operation.type() == WriteOperation.Type.CREATE
-                        ? index.validateSource(operation.id(), operation.body(), checks)
-                        : 0;
+        bodyCost = operation.type() == WriteOperation.Type.INDEX || operation.type() == WriteOperation.Type.CREATE
+                ? index.validateSource(operation.id(), operation.body(), checks)
+                : IndexingCost.ZERO;
     }
 
     /** Parses and checks {@code operation}, or throws a 4xx {@link ApiException} or a {@link SourceChecks.DeferredException}. */
@@ -79,7 +78,7 @@ public final class ParsedWrite {
             if (operation.type() == WriteOperation.Type.DELETE) {
                 checkSeqNo(current);
                 Outcome outcome = current.kind() == Kind.LIVE ? Outcome.DELETED : Outcome.NOT_FOUND;
-                return new Resolution.Changed(key, outcome, computeVersion(current), null, null, 0);
+                return new Resolution.Changed(key, outcome, computeVersion(current), null, null, IndexingCost.ZERO);
             }
             if (update != null) {
                 return resolveUpdate(update, current);
@@ -124,7 +123,7 @@ public final class ParsedWrite {
         }
         checkSeqNo(current);
         Outcome outcome = current.kind() == Kind.LIVE ? Outcome.UPDATED : Outcome.CREATED;
-        return new Resolution.Changed(key, outcome, version, operation.body(), null, bodyWeightedBytes);
+        return new Resolution.Changed(key, outcome, version, operation.body(), null, bodyCost);
     }
 
     private Resolution resolveUpdate(UpdateBody body, DocumentState current) {
@@ -138,23 +137,22 @@ public final class ParsedWrite {
             if (current.kind() == Kind.DELETED && !index.getDeletedIdPolicy().implicitRecreate()) {
                 return resolveFinalDelete(current);
             }
-            int weightedBytes = index.validateSource(key.id(), body.upsert(), checks);
-            return new Resolution.Changed(
-                    key, Outcome.CREATED, computeVersion(current), body.upsert(), null, weightedBytes);
+            IndexingCost cost = index.validateSource(key.id(), body.upsert(), checks);
+            return new Resolution.Changed(key, Outcome.CREATED, computeVersion(current), body.upsert(), null, cost);
         }
         checkSeqNo(current);
         SourceMerger.Merged merged = SourceMerger.mergeSource(Objects.requireNonNull(current.source()), body.patch());
         if (body.detectNoop() && !merged.changed()) {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
-        int weightedBytes = index.validateMerged(key.id(), merged, body.patch(), current, checks);
+        IndexingCost cost = index.validateMerged(key.id(), merged, body.patch(), current, checks);
         return new Resolution.Changed(
                 key,
                 Outcome.UPDATED,
                 computeVersion(current),
                 merged.source(),
                 SourceDelta.findDelta(current, merged.source()),
-                weightedBytes);
+                cost);
     }
 
     /** Returns the version after this write, or throws the conflict of an external version. */

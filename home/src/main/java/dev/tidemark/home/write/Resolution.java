@@ -15,14 +15,14 @@ public sealed interface Resolution {
     /** The write emits no record: it failed, or it is a no-op. */
     record Unchanged(WriteResult result) implements Resolution {}
 
-    /** The write emits a record: a put of {@code source}, or a tombstone if that is null. {@code weightedBytes} measures the work of indexing it. */
+    /** The write emits a record: a put of {@code source}, or a tombstone if that is null. */
     record Changed(
             DocumentKey key,
             Outcome outcome,
             long version,
             byte @Nullable [] source,
             @Nullable SourceDelta delta,
-            int weightedBytes)
+            IndexingCost cost)
             implements Resolution {
         public DocumentRecord createRecord(long seqNo) {
             return source == null

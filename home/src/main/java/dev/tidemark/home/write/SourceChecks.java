@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,26 +35,26 @@ public final class SourceChecks {
             ByteBuffer changedMembers,
             IndexRules.@Nullable Update update) {}
 
-    private final Map<Key, IntSupplier> results;
+    private final Map<Key, Supplier<IndexingCost>> results;
     private final boolean recording;
 
-    private SourceChecks(Map<Key, IntSupplier> results, boolean recording) {
+    private SourceChecks(Map<Key, Supplier<IndexingCost>> results, boolean recording) {
         this.results = results;
         this.recording = recording;
     }
 
     /** Passes a recorder, which defers nothing, to {@code task}, and returns the results of the checks that it has run. */
     public static SourceChecks recordChecks(Consumer<SourceChecks> task) {
-        Map<Key, IntSupplier> results = new HashMap<>();
+        Map<Key, Supplier<IndexingCost>> results = new HashMap<>();
         task.accept(new SourceChecks(results, true));
         return new SourceChecks(results, false);
     }
 
     /** Returns or throws what {@code check} does, or throws a {@link DeferredException}. */
-    int runCheck(Key key, Supplier<Integer> check) {
+    IndexingCost runCheck(Key key, Supplier<IndexingCost> check) {
         if (recording) {
             try {
-                int value = check.get();
+                IndexingCost value = check.get();
                 results.put(key, () -> value);
             } catch (RuntimeException | StackOverflowError e) {
                 results.put(key, () -> {
@@ -63,9 +62,9 @@ public final class SourceChecks {
                 });
             }
         }
-        IntSupplier result = results.isEmpty() ? null : results.get(key);
+        Supplier<IndexingCost> result = results.isEmpty() ? null : results.get(key);
         if (result != null) {
-            return result.getAsInt();
+            return result.get();
         }
         long stepCount =
                 Math.clamp(QUICK_STEPS_PER_BYTE * key.source().remaining(), MIN_QUICK_STEP_COUNT, MAX_QUICK_STEP_COUNT);

@@ -11,6 +11,7 @@ import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
@@ -34,6 +35,9 @@ class FlowControlTest {
     /** Writes are held back for this long before a slower region proves to be below {@code write.min_rate}. */
     private static final int MAX_DETECTION_DELAY_MS = 1_500;
 
+    /** The same if the region reports each record. */
+    private static final int MAX_RECORD_DETECTION_DELAY_MS = 300;
+
     private final SimulatedHome home = new SimulatedHome(1, Map.of("write.min_rate", "200"));
     private final ShardId shard =
             new ShardId(home.createIndex(INDEX_NAME, "").catalog().seqNo(), 1, 0);
@@ -44,7 +48,12 @@ class FlowControlTest {
     private boolean reporting = true;
     private boolean replicasReported = true;
     private boolean progressReported = true;
+
+    /** A replica reports each record. A link, or a replica of release 0.2.0, advances by whole ticks. */
+    private boolean reportsEachRecord;
+
     private List<ReplicaStatus> openingReplicas = List.of();
+    private Map<Long, Double> applyCostsByIndexId = Map.of();
     private int receivedBatchCount;
     private int appliedBatchCount;
     private double applyBudget;
@@ -281,6 +290,46 @@ class FlowControlTest {
         assertThat(getLagMs()).isLessThan(1_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {30, 100, 150})
+    void detectsAnImpairedReplicaFromItsProgressWithinAStep(int remainingCapacity) {
+        reportsEachRecord = true;
+        regionCapacity = 6_000;
+        runLoad(3_000, 15);
+        maxLatencyMs = 0;
+        regionCapacity = remainingCapacity;
+        runLoad(3_000, 7);
+        regionCapacity = 6_000;
+        runLoad(3_000, 8);
+
+        assertThat(maxLatencyMs).isLessThan(MAX_RECORD_DETECTION_DELAY_MS);
+        assertThat(getLagMs()).isLessThan(1_000);
+    }
+
+    /** Its first 2 s equal those of {@link #admitsAGrowingLoadWhileARegionStaysImpaired}, so writers must wait in both. */
+    @Test
+    void holdsWritersThroughAShortDipBelowTheMinimumRate() {
+        regionCapacity = 6_000;
+        runLoad(500, 10);
+        regionCapacity = 100;
+        runLoad(500, 2);
+        regionCapacity = 250;
+        runLoad(500, 15);
+
+        assertThat(maxLagMs).isLessThan(3_000);
+    }
+
+    /** A tick's 300 records take the region a second. */
+    @Test
+    void keepsHoldingWritersForARegionThatAdvancesOncePerSecond() {
+        regionCapacity = 6_000;
+        runLoad(3_000, 15);
+        regionCapacity = 300;
+        runLoad(3_000, 60);
+
+        assertThat(getLagMs()).isLessThan(3_000);
+    }
+
     @Test
     void admitsAGrowingLoadWhileARegionStaysImpaired() {
         regionCapacity = 6_000;
@@ -324,6 +373,52 @@ class FlowControlTest {
 
         assertThat(maxLagMs).isLessThan(2_500);
         assertThat(savedCount).isGreaterThan(2_500);
+    }
+
+    /** A document of 3,500 unclosed tags takes 196,000,000 steps, and one of 200 takes 640,000. */
+    @ParameterizedTest
+    @CsvSource({"3500, 4, 30", "200, 20, 200"})
+    void chargesDocumentsByTheirStepsOfAnalysis(int tagCount, int documentsPerSecond, int documentCount) {
+        regionCapacity = 2_000;
+        WriteOperation operation = createHtmlWrite(tagCount, regionCapacity / documentsPerSecond);
+        runLoad(0, 1);
+        sendWrites(Collections.nCopies(documentCount, operation), () -> {});
+        runLoad(0, 12);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+        assertThat(savedCount).isGreaterThan(documentCount / 2L);
+    }
+
+    /** The rate that the region has reached with plain documents would admit all expensive ones within a second. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6_000})
+    void doesNotSlowOtherWritesForDocumentsThatAwaitTheirAnalysis(int remainingCapacity) {
+        regionCapacity = 6_000;
+        WriteRequest request = new WriteRequest(List.of(createHtmlWrite(3_500, 3_000)));
+        runLoad(2_000, 10);
+        maxLatencyMs = 0;
+        regionCapacity = remainingCapacity;
+        List<CompletableFuture<WriteResponse>> responses =
+                Collections.nCopies(20, request).stream().map(home::send).toList();
+        runLoad(2_000, 11);
+
+        assertThat(maxLatencyMs).isLessThan(200);
+        assertThat(maxLagMs).isLessThan(remainingCapacity == 0 ? 12_000 : 2_500);
+        assertThat(responses).allMatch(CompletableFuture::isDone);
+        List<Integer> statuses = responses.stream()
+                .map(response -> response.join().results().getFirst().getHttpStatus())
+                .toList();
+        assertThat(statuses).containsOnly(200, 201, 429);
+    }
+
+    /** Creates an index whose documents take the region as long as {@code applyCost} plain ones, and returns a write to it. */
+    private WriteOperation createHtmlWrite(int unclosedTagCount, double applyCost) {
+        long indexId = home.createIndex("html", """
+                {'settings': {'analysis': {'analyzer.default': {'tokenizer': 'standard', 'char_filter': 'html_strip'}}},
+                 'mappings': {'properties': {'text': {'type': 'text'}}}}""").catalog().seqNo();
+        applyCostsByIndexId = Map.of(indexId, applyCost);
+        byte[] source = SimulatedHome.encodeJson("{'text':'" + "<?".repeat(unclosedTagCount) + "'}");
+        return new WriteOperation(WriteOperation.Type.INDEX, "html", "a", source, null);
     }
 
     /** The new leader gets its first report after {@code reportDelaySeconds}. */
@@ -493,7 +588,7 @@ class FlowControlTest {
             home.simulation.runFor(Duration.ofNanos(STEP_NANOS));
             advanceRegion();
             maxLagMs = Math.max(maxLagMs, getLagMs());
-            reportedSeqNo = progressReported && step % progressStepCount == 0 ? appliedTickSeqNo : reportedSeqNo;
+            reportedSeqNo = progressReported && step % progressStepCount == 0 ? getProgressSeqNo() : reportedSeqNo;
             if (connected && reporting && step % 7 == 0) {
                 RegionReport report = createReport();
                 home.simulation.schedule(oneWayNanos, () -> home.send(report));
@@ -512,9 +607,27 @@ class FlowControlTest {
                 && (applyBudget > 0
                         || home.committedBatches.get(appliedBatchCount).hasCatalog())) {
             Batch batch = home.committedBatches.get(appliedBatchCount++);
-            applyBudget -= batch.lastSeqNo() - batch.firstSeqNo() + 1;
+            applyBudget -= computeApplyCost(batch);
             appliedTickSeqNo = batch.tick() == null ? appliedTickSeqNo : batch.lastSeqNo();
         }
+    }
+
+    private long getProgressSeqNo() {
+        if (!reportsEachRecord || appliedBatchCount == 0) {
+            return appliedTickSeqNo;
+        }
+        Batch batch = home.committedBatches.get(appliedBatchCount - 1);
+        return Math.clamp(batch.lastSeqNo() + (long) applyBudget, batch.firstSeqNo() - 1, batch.lastSeqNo());
+    }
+
+    private double computeApplyCost(Batch batch) {
+        return applyCostsByIndexId.isEmpty()
+                ? (double) (batch.lastSeqNo() - batch.firstSeqNo() + 1)
+                : batch.decodeRecords().stream()
+                        .mapToDouble(record -> record instanceof DocumentRecord document
+                                ? applyCostsByIndexId.getOrDefault(document.indexId(), 1.0)
+                                : 1)
+                        .sum();
     }
 
     private long getLagMs() {

@@ -18,6 +18,7 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.write.IndexingCost;
 import dev.tidemark.home.write.Resolution;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -217,7 +218,7 @@ class DocumentStoreTest {
         byte[] source = random.nextInt(10) == 0 ? null : text.getBytes(UTF_8);
         SourceDelta delta = source == null ? null : SourceDelta.findDelta(previous, source);
         Resolution.Changed change = new Resolution.Changed(
-                new DocumentKey(INDEX_ID, id), WriteResult.Outcome.UPDATED, version, source, delta, 0);
+                new DocumentKey(INDEX_ID, id), WriteResult.Outcome.UPDATED, version, source, delta, IndexingCost.ZERO);
         DocumentRecord record = change.createRecord(++seqNo);
         states.put(id, change.createState(seqNo));
         expected.put(id, record);
