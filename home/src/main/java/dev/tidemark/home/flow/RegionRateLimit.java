@@ -204,7 +204,9 @@ final class RegionRateLimit {
     private void updateEstimates(double drainRate, double writeRate, double elapsed) {
         if (state == State.SATURATED) {
             // Only a region with a standing queue drains at its capacity; a current one drains at the write rate.
-            capacity += (drainRate - capacity) * Math.min(1, elapsed / DRAIN_WINDOW_SECONDS);
+            // It also passes positions without any work, as at a jump, so only admitted writes raise the estimate.
+            double measuredRate = Math.min(drainRate, Math.max(capacity, writeRate));
+            capacity += (measuredRate - capacity) * Math.min(1, elapsed / DRAIN_WINDOW_SECONDS);
             // A later stall must not restore a baseline that the region has failed to keep up with.
             if (drainRate > minimumRate) {
                 setBaselineRate(Math.min(baselineRate, latest.drainedWriteRate()));

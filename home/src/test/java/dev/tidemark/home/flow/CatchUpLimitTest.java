@@ -10,6 +10,7 @@ import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,11 +67,34 @@ class CatchUpLimitTest {
         assertThat(simulateLoad(copyRate, 120).meanWriteRate()).isEqualTo(OFFERED_RATE);
     }
 
+    /** The timeline starts after a jump of positions, and counts each earlier position as one write. */
+    @Test
+    void doesNotTakeAJumpOfPositionsForCapacity() {
+        Simulation simulation = new Simulation(1);
+        CommitTimeline timeline = new CommitTimeline(0);
+        RoleContext context = startLogRole(simulation);
+        long jumpSeqNo = 1L << 50;
+        timeline.restartAfter(context.loop().getNanoTime(), jumpSeqNo + 2_000);
+        FlowControl flowControl =
+                new FlowControl(context.loop(), timeline, context.settings(), Duration.ofMillis(1_500));
+        for (int step = -10; step < 50; step++) {
+            long seqNo = step < 0 ? 2_200 + 200L * step : jumpSeqNo + Math.min(2_000, 200L * step);
+            simulation.runFor(Duration.ofSeconds(1).dividedBy(STEPS_PER_SECOND));
+            flowControl.updateRegion("eu", seqNo, seqNo, Map.of());
+        }
+
+        assertThat(flowControl.getRateLimit()).isLessThan(4 * 200 * STEPS_PER_SECOND);
+    }
+
+    private static RoleContext startLogRole(Simulation simulation) {
+        return new SimulatedNetwork(simulation, TOPOLOGY)
+                .startRole("us-1", Role.LOG, new Settings(Map.of("write.min_rate", "100")));
+    }
+
     /** The copy keeps up for 20 s. At step 0 it pauses for {@code pauseSeconds}, and then applies {@code copyRate}. */
     private static Outcome simulateLoad(double copyRate, int pauseSeconds) {
         Simulation simulation = new Simulation(1);
-        RoleContext context = new SimulatedNetwork(simulation, TOPOLOGY)
-                .startRole("us-1", Role.LOG, new Settings(Map.of("write.min_rate", "100")));
+        RoleContext context = startLogRole(simulation);
         CommitTimeline timeline = new CommitTimeline(context.loop().getNanoTime());
         FlowControl flowControl =
                 new FlowControl(context.loop(), timeline, context.settings(), Duration.ofMillis(1_500));
