@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.util.PeerProxyMap;
 import org.slf4j.Logger;
@@ -25,12 +27,10 @@ final class ConnectionResetter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionResetter.class);
     private static final long MIN_OUTAGE_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** Covers two probes of {@link VoteConnections}. */
-    private static final long REPLY_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
-
     private final RaftServer.Division division;
     private final Map<RaftPeerId, Long> outageStartNanos = new HashMap<>();
-    private final Map<RaftPeerId, Long> replyDeadlineNanos = new ConcurrentHashMap<>();
+    private final Map<RaftPeerId, Long> silenceStartNanos = new ConcurrentHashMap<>();
+    private final Map<RaftPeerId, ReplyTimeout> replyTimeouts = new HashMap<>();
     private long lastCheckNanos = System.nanoTime();
 
     ConnectionResetter(RaftServer.Division division) {
@@ -39,28 +39,39 @@ final class ConnectionResetter {
 
     /** Records a reply from the Raft port of {@code member}. Thread-safe. */
     void recordReply(RaftPeerId member) {
-        replyDeadlineNanos.remove(member);
+        silenceStartNanos.remove(member);
     }
 
-    /** Call it periodically; {@code isResponsive} tests a node name. */
-    void resetAfterOutage(Predicate<String> isResponsive) {
+    /** Call it periodically; {@code isResponsive} tests a node name. Only a leader has {@code followers}. */
+    void resetAfterOutage(Predicate<String> isResponsive, List<FollowerInfo> followers) {
         long nowNanos = System.nanoTime();
         List<RaftPeerId> members = division.getRaftConf().getAllPeers().stream()
                 .map(RaftPeer::getId)
                 .filter(id -> !id.equals(division.getId()))
                 .toList();
         outageStartNanos.keySet().retainAll(members);
+        replyTimeouts
+                .keySet()
+                .retainAll(followers.stream().map(FollowerInfo::getId).toList());
+        for (FollowerInfo follower : followers) {
+            long silenceNanos = follower.getLastRpcResponseTime().elapsedTime().toLong(TimeUnit.NANOSECONDS);
+            replyTimeouts
+                    .computeIfAbsent(follower.getId(), _ -> new ReplyTimeout())
+                    .observeFollower(follower.getMatchIndex(), nowNanos - silenceNanos);
+        }
         // This process sends no probes while it is paused.
-        replyDeadlineNanos.keySet().retainAll(nowNanos - lastCheckNanos < MIN_OUTAGE_NANOS ? members : List.of());
+        silenceStartNanos.keySet().retainAll(nowNanos - lastCheckNanos < MIN_OUTAGE_NANOS ? members : List.of());
         lastCheckNanos = nowNanos;
         for (RaftPeerId member : members) {
+            ReplyTimeout timeout = replyTimeouts.computeIfAbsent(member, _ -> new ReplyTimeout());
             if (!isResponsive.test(MemberId.parseId(member.toString()).node())) {
                 outageStartNanos.putIfAbsent(member, nowNanos);
             } else if (nowNanos - Objects.requireNonNullElse(outageStartNanos.remove(member), nowNanos)
                             >= MIN_OUTAGE_NANOS
-                    || nowNanos - replyDeadlineNanos.computeIfAbsent(member, _ -> nowNanos + REPLY_TIMEOUT_NANOS)
-                            >= 0) {
-                replyDeadlineNanos.remove(member);
+                    || nowNanos - silenceStartNanos.computeIfAbsent(member, _ -> nowNanos)
+                            >= timeout.getTimeout().toNanos()) {
+                silenceStartNanos.remove(member);
+                timeout.recordReset(division.getRaftLog().getLastCommittedIndex(), nowNanos);
                 Thread.startVirtualThread(() -> resetConnections(member));
             }
         }

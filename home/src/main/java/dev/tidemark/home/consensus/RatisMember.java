@@ -224,7 +224,9 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .filter(FollowerAppender::pollAnswered)
                 .map(FollowerAppender::getFollowerId)
                 .forEach(connectionResetter::recordReply);
-        connectionResetter.resetAfterOutage(context.endpoint()::isResponsive);
+        connectionResetter.resetAfterOutage(
+                context.endpoint()::isResponsive,
+                appenders.stream().map(FollowerAppender::getFollower).toList());
         voteConnections.maybeProbeMembers(context.endpoint()::isResponsive);
         if (!campaignDeferred
                 && watchdog.pollCampaign(findLeader().orElse(null), guard.getContactNanos())
