@@ -22,3 +22,6 @@ slow read. No script forces the campaign's race.
 
 **Wrong guesses:** The fix of 190 had no part in it. The warning was missed twice, because its logger and its text contain neither "Ratis" nor "Raft". Counting a log's
 lines by thread and logger showed it at once. The two thread dumps held only the usage text of `jstack`.
+
+Ratis also ignores a joining node's higher term, which looked like a second way to hang. A fix for it was written and dropped: its script passed without it, because
+`StatusRound.findWorkingLeader` lets no node join a leader of a lower term.

@@ -2,7 +2,7 @@
 
 **Found by** a model fixer, from a lead in the list of bugs.
 
-**How it showed.** A gateway was paused while the answer to a write was on its way, and the log nodes were restarted one at a time. The resent write got 503.
+**How it showed.** A gateway was paused with an unanswered write, and the log nodes were restarted one at a time. The resent write got 503.
 
 **Cause.** Receipts were only in memory. A restart or a checkpoint restored only those of the entries after the store's position.
 
@@ -15,3 +15,5 @@ With a key of its own, that position would have outlived the gap, and a resent w
 
 **Cost.** One row and one deletion for each entry with writes, and up to 32 MiB of live rows in the store and in a backup, which a start reads. Not measured.
 The first start after an upgrade still has no receipts.
+
+**The first script could pass without a resend:** it cut the link while the answer was on its way, and the cut could come too late. The leader now never answers.

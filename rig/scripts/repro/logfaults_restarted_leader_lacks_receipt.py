@@ -1,7 +1,7 @@
 """WR-05: a write gets 503 at a change of leader if the next leader has restarted since the write was sent.
 
-A remote gateway is paused while the answer to its write is on the link. Meanwhile the log nodes are restarted one at a time.
-Expected: the gateway sends the write again, and gets its original result. With --wipe, each node is emptied, and copies a
+A remote gateway is paused while its write waits at a paused leader. Meanwhile the log nodes are restarted one at a time.
+Expected: the gateway sends the write again, and it is saved. With --wipe, each node is emptied, and copies a
 checkpoint. With --control, only the leader is restarted.
 
 With --evicted, only the leader is restarted too, but later writes have first produced more receipts than a log node keeps.
@@ -46,21 +46,20 @@ def reproduce() -> list[str]:
         require_condition(
             wait_until(lambda: send_request("GET", f"{home_url}/{INDEX}/_doc/first").status == 200, 30), "no read works"
         )
+        leader = wait_for_leader(cluster)
         with ThreadPoolExecutor() as executor:
+            send_signal(cluster, leader, signal.SIGSTOP)
             write = executor.submit(send_request, "PUT", f"{url}/{INDEX}/_create/1?timeout=240s", {"price": 1}, 250)
             time.sleep(0.3)
             send_signal(cluster, gateway, signal.SIGSTOP)
             try:
-                leader = wait_for_leader(cluster)
-                time.sleep(0.3)
-                cluster.run_local("cut", "us-west")
+                cluster.run_local("kill", leader)
+                start_and_await_recovery(cluster, leader)
                 if IS_EVICTED:
                     evict_receipts(home_url)
-                followers = [node for node in list_log_nodes(cluster) if node != leader]
-                for node in [leader] + ([] if IS_CONTROL or IS_EVICTED else followers):
+                for node in [] if IS_CONTROL or IS_EVICTED else list_log_nodes(cluster):
                     cluster.run_local("stop", node)
                     start_and_await_recovery(cluster, node, *["--wipe"] * IS_WIPE)
-                cluster.run_local("heal")
             finally:
                 send_signal(cluster, gateway, signal.SIGCONT)
         response = write.result()
