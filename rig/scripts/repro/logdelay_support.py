@@ -10,7 +10,7 @@ from typing import Iterator
 from history_support import Sample
 
 NODES = ["us-east-1", "us-east-2", "us-east-3"]
-RUNNING, HANGS_AT_NEXT_STORE_READ, HANGING, STORE_READS_HANG, STORE_WRITES_HANG = range(5)
+RUNNING, HANGS_AT_NEXT_STORE_READ, HANGING, STORE_READS_HANG, STORE_WRITES_HANG, TABLE_WRITES_HANG = range(6)
 
 LIBRARY_SOURCE = r"""
 extern void *dlsym(void *, const char *), *mmap(void *, long, int, int, int, long);
@@ -37,6 +37,7 @@ static void delay_operation(int descriptor, char kind) {
     while (disks[number].state == 2) usleep(5000);
     while (disks[number].state == 3 && kind == 'r' && strstr(path, "/log/store/")) usleep(5000);
     while (disks[number].state == 4 && kind != 'r' && strstr(path, "/log/store/")) usleep(5000);
+    while (disks[number].state == 5 && kind != 'r' && strstr(path, ".sst")) usleep(5000);
     if (kind == 's' && disks[number].sync_delay_micros) usleep(disks[number].sync_delay_micros);
 }
 

@@ -179,16 +179,32 @@ class HomeRoleTest {
     @Test
     void replacesALeaderWhoseSequencerIsBlocked() throws Exception {
         String leader = callLeader(new GetReplicationRequest(), true).leaderNode();
-        Field loop = HomeRole.class.getDeclaredField("sequencerLoop");
-        loop.setAccessible(true);
         CompletableFuture<Void> resumed = new CompletableFuture<>();
-        ((ThreadEventLoop) loop.get(resourcesByNode.get(leader).getFirst())).execute(resumed::join);
+        ((ThreadEventLoop) readField(resourcesByNode.get(leader).getFirst(), "sequencerLoop")).execute(resumed::join);
         try {
             updateAllDocuments();
         } finally {
             resumed.complete(null);
         }
         assertEveryStoreCurrent();
+    }
+
+    @Test
+    void releasesTheWritesOfALeaderWhoseApplyIsBlocked() throws Exception {
+        String leader = callLeader(new GetReplicationRequest(), true).leaderNode();
+        Object log =
+                ((CompletableFuture<?>) readField(resourcesByNode.get(leader).getFirst(), "log")).join();
+        // An apply holds this monitor while it waits for the store.
+        synchronized (readField(log, "driver")) {
+            updateAllDocuments();
+        }
+        assertEveryStoreCurrent();
+    }
+
+    private static Object readField(Object owner, String name) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
     }
 
     @Test

@@ -129,6 +129,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean hasTermEnded(long term) {
+        TermAppends led = driver.getLeaderTerm();
+        return led == null || led.getTerm() != term || led.hasEnded();
+    }
+
+    @Override
     public Optional<String> findLeader() {
         return supervisor.findMember().flatMap(RatisMember::findLeader);
     }

@@ -29,6 +29,14 @@ public interface ReplicatedLog extends AutoCloseable {
      */
     CompletableFuture<Long> append(long term, byte[] payload);
 
+    /**
+     * Returns whether this node's leadership of {@code term} has ended, although {@link ReplicatedStateMachine#onLeadershipLost} may still
+     * wait for a blocked call of the state machine. A log that never delays that notification may return false.
+     */
+    default boolean hasTermEnded(long term) {
+        return false;
+    }
+
     /** Returns the name of the node that is presumed to lead. It is a routing hint. */
     Optional<String> findLeader();
 

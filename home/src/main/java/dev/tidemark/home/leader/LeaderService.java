@@ -47,6 +47,9 @@ public final class LeaderService {
     private final Supplier<Optional<String>> leaderHint;
     private volatile @Nullable Leader leader;
 
+    /** Confined to the loop. */
+    private @Nullable LeaderTerm lastTerm;
+
     /** Registers the request handlers, which run on {@code loop}, the event loop of every term. */
     public LeaderService(
             RoleContext context,
@@ -81,7 +84,12 @@ public final class LeaderService {
             reporter.publishSnapshot(
                     current == null ? ClusterReporter.Snapshot.createEmpty() : current.createSnapshot());
         });
-        loop.schedulePeriodically(FEATURE_POLL_INTERVAL, this::updateFeatures);
+        loop.schedulePeriodically(FEATURE_POLL_INTERVAL, () -> {
+            if (lastTerm != null && lastTerm.log().hasTermEnded(lastTerm.term())) {
+                stopLeader();
+            }
+            updateFeatures();
+        });
         registerMembershipHandlers();
         registerGauge("tidemark.home.leader", _ -> 1);
         registerGauge(
@@ -98,6 +106,7 @@ public final class LeaderService {
             Leader next = new Leader(term, applied, store, timeline);
             next.getFlowControl().expectReports(applied.catalog().topology().listRegions());
             leader = next;
+            lastTerm = term;
             updateFeatures();
         });
     }
@@ -111,13 +120,15 @@ public final class LeaderService {
     }
 
     public void endTerm() {
-        loop.execute(() -> {
-            Leader current = leader;
-            leader = null;
-            if (current != null) {
-                current.stopLeading();
-            }
-        });
+        loop.execute(this::stopLeader);
+    }
+
+    private void stopLeader() {
+        Leader current = leader;
+        leader = null;
+        if (current != null) {
+            current.stopLeading();
+        }
     }
 
     /** Completes once this node's store shows every record that was sequenced before the call. Fails unless the node leads. */
