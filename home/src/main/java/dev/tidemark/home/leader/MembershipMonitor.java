@@ -76,8 +76,8 @@ final class MembershipMonitor {
             return new NodeStatus(node, NodeState.DRAINING, null, false, 0, "it is leaving the Raft group");
         }
         NodeState state = topology.getState(node.name());
-        Optional<RegionReconciler> report = regions.findNewestStatus(node.region())
-                .filter(_ -> state != NodeState.DRAINED && regions.isReachable(node.region()))
+        Optional<RegionReconciler> report = regions.findRecentStatus(node.region())
+                .filter(_ -> state != NodeState.DRAINED)
                 .map(status -> new RegionReconciler(editor, status))
                 .filter(RegionReconciler::isReportCurrent);
         return new NodeStatus(

@@ -145,8 +145,7 @@ final class RebuildMonitor {
         Catalog next = editor.rollBackRegion(indexName, region);
         IndexMetadata index = next.getIndex(indexName);
         Generation previous = index.getActiveGeneration(region);
-        Map<ShardId, Map<String, ReplicaStatus>> replicas = regions.findNewestStatus(region)
-                .filter(_ -> regions.isReachable(region))
+        Map<ShardId, Map<String, ReplicaStatus>> replicas = regions.findRecentStatus(region)
                 .map(status -> collectReplicas(status, index, previous))
                 .orElseThrow(() -> ApiException.unavailable("region [" + region + "] is unreachable"));
         long beginSeqNo = index.getTargetGeneration().beginSeqNo();

@@ -63,7 +63,16 @@ final class RegionMonitor {
 
     /** Returns the report with the newest read point, however old it is. */
     Optional<RegionStatus> findNewestStatus(String region) {
-        return listReports(region).stream()
+        return selectNewestStatus(listReports(region));
+    }
+
+    /** As {@link #findNewestStatus}, among the relays that still report. A dead one may have had the newest read point. */
+    Optional<RegionStatus> findRecentStatus(String region) {
+        return selectNewestStatus(listUsableReports(region, unreachableTimeout));
+    }
+
+    private Optional<RegionStatus> selectNewestStatus(Collection<Report> reports) {
+        return reports.stream()
                 .max(Comparator.<Report>comparingLong(
                                 report -> report.status().point().seqNo())
                         .thenComparingLong(report -> report.nanoTime() - startNanos))

@@ -57,6 +57,21 @@ class LogNodeDrainTest {
         assertThat(home.getApplied().catalog().topology().listLogNodes()).doesNotContain(NODE);
     }
 
+    @Test
+    void namesTheBlockerAlthoughADeadRelayHasReportedANewerReadPoint() {
+        home.call(new DrainNodeRequest(NODE, false));
+        reportHomeRegion(List.of());
+        home.simulation.runFor(Duration.ofSeconds(10));
+        home.call(new DrainNodeRequest(NODE, true));
+
+        LinkStatus link = new LinkStatus(
+                "us-1", "us", List.of(), home.getApplied().catalog().seqNo(), 0, 0, 0, false);
+        home.call(new RegionReport(
+                new RegionStatus("us", "us-2", Tick.ZERO, null, Map.of(), link, Map.of(), List.of("us-1"))));
+
+        assertThat(getNodeStatus().drainBlocker()).isEqualTo("nodes [us-1] are down or recovering");
+    }
+
     private void reportHomeRegion(List<String> unavailableNodes) {
         Tick tick = home.getApplied().tick();
         LinkStatus link = new LinkStatus("us-1", "us", List.of(), tick.seqNo(), 0, 0, 0, false);
