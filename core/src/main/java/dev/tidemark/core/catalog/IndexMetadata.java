@@ -83,19 +83,11 @@ public record IndexMetadata(
         return number == null ? getTargetGeneration() : findGeneration(number).orElseThrow();
     }
 
-    /**
-     * Returns the generation to which {@code region} switches next: the target, unless the region has missed a rollback or a cutover,
-     * and is not released for the rebuild after it. It then completes the missed switch first.
-     */
+    /** Returns the generation to which {@code region} switches next: one that it has missed, or else the target. */
     public Generation getNextGeneration(String region) {
-        int activeNumber = getActiveGeneration(region).number();
         return Optional.ofNullable(rebuild)
-                .filter(latest ->
-                        !latest.allowsCutover(region) && !latest.heldRegions().contains(region))
-                .map(Rebuild::fallback)
-                .flatMap(fallback -> findGeneration(fallback.generationNumber()))
-                .filter(fallback -> fallback.number() != activeNumber
-                        && activeNumber != getTargetGeneration().number())
+                .map(latest -> latest.missedGenerations().get(region))
+                .flatMap(this::findGeneration)
                 .orElseGet(this::getTargetGeneration);
     }
 

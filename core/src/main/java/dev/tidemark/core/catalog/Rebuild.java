@@ -1,7 +1,9 @@
 package dev.tidemark.core.catalog;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     its cutover is manual. That generation is the target again if this rebuild fails or is aborted.
  * @param fallback the generation to which a rollback returns, as long as the index has it
  * @param rollbackSeqNo if this is a rollback, whose target existed before, its catalog record; otherwise 0
+ * @param missedGenerations by region: the number of an earlier target, for which the region was released while it was
+ *     unreachable, and to which it switches first
  */
 public record Rebuild(
         int generation,
@@ -25,11 +29,14 @@ public record Rebuild(
         @Nullable String error,
         List<String> heldRegions,
         @Nullable Fallback fallback,
-        long rollbackSeqNo) {
+        long rollbackSeqNo,
+        Map<String, Integer> missedGenerations) {
 
     public Rebuild {
         // A catalog of format version 2 lacks the component.
         heldRegions = Objects.requireNonNullElse(heldRegions, List.of());
+        // A catalog of release 0.2.0 lacks the component.
+        missedGenerations = Objects.requireNonNullElse(missedGenerations, Map.of());
     }
 
     /**
@@ -37,12 +44,35 @@ public record Rebuild(
      *
      * @param retentionMillis how long the regions that have switched keep it current after the last cutover; null if they
      *     delete it
+     * @param previousGenerationNumber the fallback of the manual cutover that this rebuild has interrupted, which is the
+     *     fallback again if this rebuild fails or is aborted; 0 if there is none, or once a region has switched
      */
-    public record Fallback(int generationNumber, @Nullable Long retentionMillis) {}
+    public record Fallback(int generationNumber, @Nullable Long retentionMillis, int previousGenerationNumber) {}
 
     public Rebuild withFallback(@Nullable Fallback newFallback) {
         return new Rebuild(
-                generation, state, manualCutover, cutoverRegions, error, heldRegions, newFallback, rollbackSeqNo);
+                generation,
+                state,
+                manualCutover,
+                cutoverRegions,
+                error,
+                heldRegions,
+                newFallback,
+                rollbackSeqNo,
+                missedGenerations);
+    }
+
+    public Rebuild withMissedGenerations(Map<String, Integer> newMissedGenerations) {
+        return new Rebuild(
+                generation,
+                state,
+                manualCutover,
+                cutoverRegions,
+                error,
+                heldRegions,
+                fallback,
+                rollbackSeqNo,
+                newMissedGenerations);
     }
 
     /** Returns this rebuild with the new {@code region} released exactly if {@code templateRegion} is. */
@@ -50,6 +80,8 @@ public record Rebuild(
         UnaryOperator<List<String>> adder = regions -> regions.contains(templateRegion)
                 ? Stream.concat(regions.stream(), Stream.of(region)).toList()
                 : regions;
+        Map<String, Integer> newMissedGenerations = new TreeMap<>(missedGenerations);
+        newMissedGenerations.compute(region, (_, _) -> missedGenerations.get(templateRegion));
         return new Rebuild(
                 generation,
                 state,
@@ -58,7 +90,8 @@ public record Rebuild(
                 error,
                 adder.apply(heldRegions),
                 fallback,
-                rollbackSeqNo);
+                rollbackSeqNo,
+                newMissedGenerations);
     }
 
     /** Returns whether {@code region} may switch to the target generation of the index once it is ready. */
@@ -73,6 +106,8 @@ public record Rebuild(
         List<String> allowedRegions =
                 regions.stream().filter(allowed.or(this::allowsCutover)).toList();
         boolean started = state == State.STARTED;
+        Map<String, Integer> newMissedGenerations = new TreeMap<>(missedGenerations);
+        newMissedGenerations.keySet().retainAll(regions);
         return new Rebuild(
                 generation,
                 state,
@@ -83,7 +118,8 @@ public record Rebuild(
                         .filter(region -> regions.contains(region) && (started || !allowedRegions.contains(region)))
                         .toList(),
                 fallback,
-                rollbackSeqNo);
+                rollbackSeqNo,
+                newMissedGenerations);
     }
 
     /** A rebuild stays {@code STARTED} after its cutovers; the active generations show those. */

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
@@ -79,10 +80,14 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     public Catalog beginRebuild(String name, Layout layout, RebuildOptions options, Predicate<String> reachable) {
         IndexMetadata index = catalog.getIndex(name);
         int targetNumber = index.getTargetGeneration().publicNumber();
+        List<String> heldRegions = listUnreleasedRegions(index);
+        // Without a rollback, only another rebuild withdraws a layout for which a region was never released.
+        Predicate<String> awaited = reachable.and(region ->
+                !heldRegions.contains(region) || findRollbackTarget(index).isPresent());
         // Until a region has switched, it is unknown whether the documents fit the target, so it cannot be the
         // fallback.
         List<String> buildingRegions = listBuildingRegions(index).stream()
-                .filter(reachable.or(_ -> isRebuildRevocable(index)))
+                .filter(awaited.or(_ -> isRebuildRevocable(index)))
                 .toList();
         if (!buildingRegions.isEmpty()) {
             throw createConflict(index, "is still building generation " + targetNumber + " in " + buildingRegions);
@@ -93,11 +98,17 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         // The generation that it replaces must not count as load, or the cutover would be followed by moves.
         generations.add(new CatalogEditor(deleteIndex(index.name()), seqNo, replicaCountsByRegion)
                 .createGeneration(number, layout, options.source()));
-        List<String> heldRegions = listUnreleasedRegions(index);
         boolean retains = options.manualCutover() || options.keepPrevious().isPositive();
         Rebuild.Fallback fallback = new Rebuild.Fallback(
                 index.getTargetGeneration().number(),
-                retains ? options.keepPrevious().toMillis() : null);
+                retains ? options.keepPrevious().toMillis() : null,
+                heldRegions.isEmpty()
+                        ? 0
+                        : findRollbackTarget(index).map(Generation::number).orElse(0));
+        Map<String, Integer> missedGenerations = new TreeMap<>();
+        for (String region : listBuildingRegions(index)) {
+            findReleasedGeneration(index, region).ifPresent(missed -> missedGenerations.put(region, missed.number()));
+        }
         // The new layout derives from one for which the held regions were never released.
         List<String> cutoverRegions = options.manualCutover() || heldRegions.isEmpty()
                 ? List.of()
@@ -112,7 +123,8 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 null,
                 heldRegions,
                 fallback,
-                0);
+                0,
+                missedGenerations);
         return putRebuild(index, generations, index.activeGenerations(), rebuild);
     }
 
@@ -134,16 +146,26 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     /** Switches {@code region} to its next generation, unless that waits for an operator. */
     public Catalog cutOverRegion(IndexMetadata index, String region) {
         Rebuild rebuild = index.rebuild();
-        int nextNumber = index.getNextGeneration(region).number();
+        Generation next = findReleasedGeneration(index, region).orElse(null);
         // After an abort, a region that was cut off may still have to build the generation that the others serve.
-        if (rebuild == null
-                || (!rebuild.allowsCutover(region)
-                        && nextNumber == index.getTargetGeneration().number())) {
+        if (rebuild == null || next == null) {
             return catalog;
         }
         Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
-        activeGenerations.put(region, nextNumber);
-        return putRebuild(index, index.generations(), activeGenerations, rebuild);
+        activeGenerations.put(region, next.number());
+        Rebuild.Fallback fallback = rebuild.fallback();
+        if (fallback != null && next.number() == index.getTargetGeneration().number()) {
+            fallback = new Rebuild.Fallback(fallback.generationNumber(), fallback.retentionMillis(), 0);
+        }
+        return putRebuild(index, index.generations(), activeGenerations, rebuild.withFallback(fallback));
+    }
+
+    /** Returns the next generation of {@code region}, unless the switch to it waits for an operator. */
+    private static Optional<Generation> findReleasedGeneration(IndexMetadata index, String region) {
+        return Optional.ofNullable(index.rebuild())
+                .filter(rebuild -> rebuild.allowsCutover(region)
+                        || rebuild.missedGenerations().containsKey(region))
+                .map(_ -> index.getNextGeneration(region));
     }
 
     public Catalog abortRebuild(String name) {
@@ -161,22 +183,22 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     /**
      * Makes the generation before the latest rebuild the target again, under the next public number. Each region that has
      * switched returns to it by an ordinary cutover: at once if it has retained it, and otherwise after building it again.
+     * If the latest rebuild has failed or was aborted, this applies to the manual cutover that it has interrupted.
      */
     public Catalog rollBackRebuild(String name) {
         IndexMetadata index = catalog.getIndex(name);
-        Rebuild rebuild = getStartedRebuild(index);
-        Generation previous = Optional.ofNullable(rebuild.fallback())
-                .flatMap(fallback -> index.findGeneration(fallback.generationNumber()))
-                .or(() -> findUnrecordedFallback(index, rebuild))
+        Rebuild rebuild = getRebuild(index).fallback() == null ? getStartedRebuild(index) : getRebuild(index);
+        int targetNumber = index.getTargetGeneration().publicNumber();
+        Generation previous = findFallback(index)
                 .orElseThrow(() -> createConflict(
                         index,
-                        "has no generation before " + rebuild.generation()
+                        "has no generation before " + targetNumber
                                 + " to return to; rebuild it to the earlier layout"));
         if (isStrictWaived(index, previous)) {
             throw createConflict(
                     index,
                     "may have documents with fields that [dynamic: strict] forbids in the generation before "
-                            + rebuild.generation() + "; rebuild it to the earlier layout");
+                            + targetNumber + "; rebuild it to the earlier layout");
         }
         int publicNumber = rebuild.generation() + 1;
         List<Generation> generations = new ArrayList<>(index.generations());
@@ -185,6 +207,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         // A region that has never been allowed to switch to the previous generation, nor left its own, still waits.
         List<String> cutoverRegions = catalog.topology().listRegions().stream()
                 .filter(region -> !rebuild.heldRegions().contains(region)
+                        || index.getNextGeneration(region).number() == previous.number()
                         || !listBuildingRegions(index).contains(region))
                 .toList();
         boolean manual =
@@ -197,13 +220,26 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 null,
                 List.of(),
                 null,
-                seqNo);
+                seqNo,
+                rebuild.missedGenerations());
         return putRebuild(index, generations, index.activeGenerations(), rollback);
+    }
+
+    /** Returns the generation to which {@link #rollBackRebuild} would return, or empty if it would be refused. */
+    private static Optional<Generation> findRollbackTarget(IndexMetadata index) {
+        return findFallback(index).filter(fallback -> !isStrictWaived(index, fallback));
+    }
+
+    private static Optional<Generation> findFallback(IndexMetadata index) {
+        Rebuild rebuild = getRebuild(index);
+        return Optional.ofNullable(rebuild.fallback())
+                .flatMap(fallback -> index.findGeneration(fallback.generationNumber()))
+                .or(() -> findUnrecordedFallback(index, rebuild));
     }
 
     /** A catalog of format version 2 has no fallback. It is then the newest other generation that a region serves. */
     private static Optional<Generation> findUnrecordedFallback(IndexMetadata index, Rebuild rebuild) {
-        return rebuild.fallback() == null && rebuild.rollbackSeqNo() == 0
+        return rebuild.state() == Rebuild.State.STARTED && rebuild.fallback() == null && rebuild.rollbackSeqNo() == 0
                 ? index.generations().reversed().stream().skip(1).findFirst()
                 : Optional.empty();
     }
@@ -242,7 +278,8 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 null,
                 otherRegions.stream().filter(rebuild.heldRegions()::contains).toList(),
                 rebuild.fallback(),
-                0);
+                0,
+                rebuild.missedGenerations());
         return putRebuild(index, generations, activeGenerations, manualRebuild);
     }
 
@@ -254,7 +291,12 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                         index,
                         index.generations(),
                         index.activeGenerations(),
-                        getRebuild(index).withFallback(new Rebuild.Fallback(retained.number(), null))))
+                        getRebuild(index)
+                                .withFallback(new Rebuild.Fallback(
+                                        retained.number(),
+                                        null,
+                                        Objects.requireNonNull(getRebuild(index).fallback())
+                                                .previousGenerationNumber()))))
                 .orElse(catalog);
     }
 
@@ -297,7 +339,9 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                     region,
                     rebuild == null || rebuild.allowsCutover(region)
                             ? index.getTargetGeneration().number()
-                            : index.activeGenerations().getOrDefault(region, oldestNumber));
+                            : rebuild.missedGenerations()
+                                    .getOrDefault(
+                                            region, index.activeGenerations().getOrDefault(region, oldestNumber)));
         }
         return rebuild == null
                 ? index.withGenerations(index.generations(), activeGenerations, null)
@@ -320,7 +364,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         Rebuild rebuild = getRebuild(index);
         Rebuild.Fallback fallback = Optional.ofNullable(rebuild.fallback())
                 .filter(old -> oldNumbers.contains(old.generationNumber()))
-                .map(old -> new Rebuild.Fallback(renumber.applyAsInt(old.generationNumber()), old.retentionMillis()))
+                .map(old -> new Rebuild.Fallback(renumber.applyAsInt(old.generationNumber()), old.retentionMillis(), 0))
                 .orElse(null);
         return index.withGenerations(
                 generations,
@@ -333,7 +377,8 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                         rebuild.error(),
                         rebuild.heldRegions(),
                         fallback,
-                        rebuild.rollbackSeqNo()));
+                        rebuild.rollbackSeqNo(),
+                        Map.of()));
     }
 
     /** Returns the regions that do not serve the target generation yet. */
@@ -362,9 +407,10 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
             // A rebuild of release 0.1.0 names no fallback, and can be rolled back nevertheless.
             return rebuild == null || rebuild.state() != Rebuild.State.STARTED || rebuild.rollbackSeqNo() > 0;
         }
-        return rebuild.fallback().generationNumber() != generation.number()
+        return (rebuild.fallback().generationNumber() != generation.number()
+                        && rebuild.fallback().previousGenerationNumber() != generation.number())
                 || MappingChanges.extendsStrictMappings(
-                        generation.layout(), index.getTargetGeneration().layout());
+                        generation.layout(), index.getNewestActiveGeneration().layout());
     }
 
     /** Returns the regions that wait for an operator before they switch to the target generation. */
@@ -412,8 +458,20 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
 
     private Catalog endRebuild(IndexMetadata index, Rebuild.State state, @Nullable String error) {
         Rebuild rebuild = getRebuild(index);
+        Rebuild.Fallback fallback = Optional.ofNullable(rebuild.fallback())
+                .flatMap(latest -> index.findGeneration(latest.previousGenerationNumber()))
+                .map(previous -> new Rebuild.Fallback(previous.number(), null, 0))
+                .orElse(null);
         Rebuild ended = new Rebuild(
-                rebuild.generation(), state, rebuild.manualCutover(), List.of(), error, rebuild.heldRegions(), null, 0);
+                rebuild.generation(),
+                state,
+                rebuild.manualCutover(),
+                List.of(),
+                error,
+                rebuild.heldRegions(),
+                fallback,
+                0,
+                rebuild.missedGenerations());
         return putRebuild(index, index.generations(), index.activeGenerations(), ended);
     }
 
@@ -432,13 +490,25 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 .findRetainedGeneration()
                 .map(Generation::number)
                 .orElse(0);
+        Map<String, Integer> missedGenerations = new TreeMap<>(rebuild.missedGenerations());
+        // A released region skips a missed cutover, but not a missed rollback, whose generation has a lower number.
+        activeGenerations.forEach((region, activeNumber) -> missedGenerations.computeIfPresent(
+                region,
+                (_, number) -> number < activeNumber || (number > activeNumber && !rebuild.allowsCutover(region))
+                        ? number
+                        : null));
         List<Generation> generationsInUse = generations.stream()
                 .filter(generation -> activeGenerations.containsValue(generation.number())
                         || generation.number() == retainedNumber
+                        || missedGenerations.containsValue(generation.number())
                         || (generation.publicNumber() == rebuild.generation()
                                 && rebuild.state() == Rebuild.State.STARTED))
                 .toList();
-        return putIndex(index.withGenerations(generationsInUse, activeGenerations, rebuild));
+        missedGenerations
+                .values()
+                .removeIf(number -> number == generationsInUse.getLast().number());
+        return putIndex(index.withGenerations(
+                generationsInUse, activeGenerations, rebuild.withMissedGenerations(missedGenerations)));
     }
 
     private Catalog putIndex(IndexMetadata index) {

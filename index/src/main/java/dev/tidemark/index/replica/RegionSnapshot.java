@@ -145,13 +145,14 @@ final class RegionSnapshot {
     }
 
     /**
-     * Returns whether a stored document can still fail the rebuild of {@code shard}: no region has switched to its generation as of the
+     * Returns whether a stored document can still fail the rebuild of {@code shard}: no region has switched to its generation or a later one as of the
      * point. A later catalog would not do, because a backfill may still read a document that was deleted before that cutover.
      */
     boolean isRebuildRevocable(ShardId shard) {
         IndexMetadata index = pointIndexes.get(shard.indexId());
         return isBackground(shard)
-                && (index == null || !index.activeGenerations().containsValue(shard.generation()));
+                && (index == null
+                        || index.activeGenerations().values().stream().allMatch(number -> number < shard.generation()));
     }
 
     /** Returns whether {@code shard} may hold a document at {@code seqNo} that its mapping rejects. */

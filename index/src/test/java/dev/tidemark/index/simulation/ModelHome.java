@@ -149,8 +149,8 @@ final class ModelHome {
     }
 
     private void appendCatalog(List<Generation> generations, Map<String, Integer> activeGenerations) {
-        Rebuild rebuild =
-                new Rebuild(highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of(), null, 0);
+        Rebuild rebuild = new Rebuild(
+                highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of(), null, 0, Map.of());
         IndexMetadata index = new IndexMetadata(INDEX_ID, "listings", generations, activeGenerations, rebuild);
         Catalog catalog = new Catalog(++seqNo, history, topology, List.of(index), Settings.DEFAULTS);
         catalogs.put(seqNo, catalog);
