@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -52,7 +53,8 @@ public final class LocalChunkSource implements ChunkSource {
         int shardNumber = HashRange.findShard(hash, active.layout().shardCount());
         ShardId shard = new ShardId(index.id(), active.number(), shardNumber);
         List<String> nodes = new ArrayList<>();
-        for (String node : active.listReplicaNodes(region, shardNumber)) {
+        // A replica that has moved is no longer in the placement, and serves until its successor is current.
+        for (String node : new TreeSet<>(view.replicas().keySet())) {
             if (view.replicas().getOrDefault(node, List.of()).stream()
                     .anyMatch(status ->
                             status.shard().equals(shard) && status.state() == ReplicaStatus.State.FOLLOWING)) {

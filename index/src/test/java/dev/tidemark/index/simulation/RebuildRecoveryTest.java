@@ -38,6 +38,15 @@ class RebuildRecoveryTest extends RecoveryFixture {
     }
 
     @Test
+    void localRebuildReadsAMovedReplicaWhoseSuccessorIsDown() throws IOException {
+        region.crashNode("c");
+        region.home.moveReplicas(List.of(List.of("c")));
+        region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "keyword");
+        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
     void rebuildFromHomeRunsOnOneReplicaAndResumesAfterACrash() throws IOException {
         region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
         region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 120);
