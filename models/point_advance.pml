@@ -7,7 +7,7 @@
  *
  * Faults: one relay stops, or hears nothing from copy 0. Copy 0 falls silent or cannot write its disk, and then returns
  * or counts as lost after a timeout. The region is either fresh or catching up. A copy that returns behind the point may replay
- * without end, and a catch-up may begin meanwhile.
+ * without end, and a catch-up may begin meanwhile. A copy that loses its disk may also replay without end, and has the same timeout.
  *
  * Checked:
  *   - a point is synced on two relays, and any two live relays can confirm it;
@@ -23,12 +23,13 @@
  *   SILENT_IS_LOST        a catch-up does not wait for a silent or failed copy
  *   NO_LOSS_TIMEOUT       a catch-up waits for it for ever
  *   AWAIT_PASSED          a catch-up waits for a copy that the point has passed
+ *   NO_REPLAY_TIMEOUT     a catch-up waits for ever for a copy that replays far behind the point
  *   FAILURE_CLOSES_READER a copy that cannot write releases its ticks
  */
 #define TICKS 2
 #define NONE 3
 
-mtype = { FOLLOWING, SILENT, FAILED, PASSED };
+mtype = { FOLLOWING, SILENT, FAILED, REPLAYING, PASSED };
 
 mtype state = FOLLOWING;  /* of copy 0 */
 byte point, synced[3], proposal[3], position[2], stopped_relay = NONE, isolated_relay = NONE;
@@ -36,13 +37,15 @@ bool catching_up, timed_out, has_reader = true, had_fault;
 
 #define IS_UP(r) (r != stopped_relay)
 #define SEES_FOLLOWING(r) (state == FOLLOWING && r != isolated_relay)
-#define SEES_FAILED(r) (state == FAILED && r != isolated_relay)
+#define SEES_FAILED(r) ((state == FAILED || state == REPLAYING) && r != isolated_relay)
 
 /* For the isolated relay, the copy has timed out long ago. */
 #if defined(SILENT_IS_LOST)
 #define MAY_RETURN(r) false
 #elif defined(AWAIT_PASSED)
 #define MAY_RETURN(r) (catching_up && !timed_out && r != isolated_relay)
+#elif defined(NO_REPLAY_TIMEOUT)
+#define MAY_RETURN(r) (catching_up && (!timed_out || state == REPLAYING) && state != PASSED && r != isolated_relay)
 #elif defined(NO_LOSS_TIMEOUT)
 #define MAY_RETURN(r) catching_up
 #else
@@ -101,13 +104,13 @@ init {
   :: atomic {
        isolated_relay == NONE && !had_fault ->
        had_fault = true;
-       if :: state = SILENT :: state = FAILED fi;
+       if :: state = SILENT :: state = FAILED :: state = REPLAYING; position[0] = 0 fi;
 #ifdef FAILURE_CLOSES_READER
        has_reader = state != FAILED
 #endif
      }
   :: d_step { (state == SILENT || state == FAILED) && !timed_out -> state = FOLLOWING; has_reader = true }
-  :: d_step { (state == SILENT || state == FAILED) && !timed_out -> timed_out = true }
+  :: d_step { (state == SILENT || state == FAILED || state == REPLAYING) && !timed_out -> timed_out = true }
   :: d_step { state == FOLLOWING && position[0] < point -> state = PASSED }
   :: d_step { state == PASSED && !catching_up -> catching_up = true }
   :: d_step { CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) < 2 -> assert(false) }

@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,17 +44,23 @@ final class CandidateSelector {
     private final Tick point;
     private final Tick registerTick;
     private final boolean catchingUp;
+    private final boolean hasGap;
+    private final Duration replayTimeout;
     /** By shard and node. */
     private final Map<ShardId, Map<String, ReplicaStatus>> liveReplicas = new HashMap<>();
 
-    /** @param registerTick this relay's register, which may have been published although {@code point} is older */
+    /**
+     * @param registerTick this relay's register, which may have been published although {@code point} is older
+     * @param replayTimeout how long a catch-up without a gap waits for a replica that replays far behind {@code point}
+     */
     CandidateSelector(
             String region,
             ReplicaTable table,
             LongFunction<Optional<Catalog>> catalogs,
             Tick point,
             Tick registerTick,
-            boolean catchingUp) {
+            boolean catchingUp,
+            Duration replayTimeout) {
         this.catchingUp = catchingUp;
         this.region = region;
         this.table = table;
@@ -64,6 +71,8 @@ final class CandidateSelector {
                 .forEach((node, replicas) -> replicas.forEach(replica -> liveReplicas
                         .computeIfAbsent(replica.shard(), _ -> new HashMap<>())
                         .put(node, replica)));
+        hasGap = detectGap();
+        this.replayTimeout = hasGap ? ReplicaTable.RETURN_TIMEOUT : replayTimeout;
     }
 
     /** Returns the newest tick after the point, and at or before {@code syncedTick}, that no shard blocks. */
@@ -73,12 +82,16 @@ final class CandidateSelector {
 
     /** As {@link #selectCandidate(Tick)}, for a backlog that a silent node can replay soon after its return. */
     Optional<Tick> selectCandidateAfterShortLag(Tick syncedTick) {
-        boolean hasGap = catchingUp
+        return selectCandidate(syncedTick, node -> hasGap && table.mayReturn(node));
+    }
+
+    /** Returns whether a replica shows that the catch-up passes a gap, and so may be long whatever the lag. */
+    private boolean detectGap() {
+        return catchingUp
                 && liveReplicas.values().stream()
                         .flatMap(replicas -> replicas.values().stream())
                         .anyMatch(replica -> isServingDuringBackfill(replica)
                                 || (replica.heldTicks().contains(point) && replica.exactFromSeqNo() > point.seqNo()));
-        return selectCandidate(syncedTick, node -> hasGap && table.mayReturn(node));
     }
 
     private Optional<Tick> selectCandidate(Tick syncedTick, Predicate<String> mayReturn) {
@@ -139,19 +152,21 @@ final class CandidateSelector {
         boolean existsAtPoint = index.id() <= point.seqNo();
         boolean readAtPoint = existsAtPoint && !switching;
         boolean awaitedInCatchUp = catchingUp && !table.hasPassedShard(point, shard);
+        Predicate<String> isReturning = node -> table.isLive(node) ? isReopening(node, shard) : mayReturn.test(node);
         Vote vote = collectVote(shard, placedNodes, tick);
         if (vote != Vote.LOST) {
-            return vote == Vote.BLOCKS && readAtPoint && !awaitedInCatchUp && isFarBehindPoint(shard)
+            return vote == Vote.BLOCKS
+                            && readAtPoint
+                            && isFarBehindPoint(shard)
+                            && !(awaitedInCatchUp
+                                    && (hasAwaitedReplay(shard)
+                                            || placedNodes.stream().anyMatch(isReturning)))
                     ? Vote.ABSTAINS
                     : vote;
         }
         // I8: the point waits for each shard of a new generation that a live node is completing.
         if ((!readAtPoint && isStarting(shard, generation))
-                || (awaitedInCatchUp
-                        && existsAtPoint
-                        && placedNodes.stream()
-                                .anyMatch(node ->
-                                        table.isLive(node) ? isReopening(node, shard) : mayReturn.test(node)))) {
+                || (awaitedInCatchUp && existsAtPoint && placedNodes.stream().anyMatch(isReturning))) {
             return Vote.BLOCKS;
         }
         boolean answersAtPoint = switching
@@ -168,6 +183,13 @@ final class CandidateSelector {
     private boolean isReopening(String node, ShardId shard) {
         ReplicaStatus replica = getReplicas(shard).get(node);
         return replica == null || (replica.state() == State.FAILED && !table.hasFailedPersistently(node, shard));
+    }
+
+    /** Returns whether a replica is opening, or within the replay timeout. One with an empty disk replays its whole index. */
+    private boolean hasAwaitedReplay(ShardId shard) {
+        return getReplicas(shard).entrySet().stream()
+                .anyMatch(entry -> entry.getValue().state() == State.FOLLOWING
+                        && !table.hasReplayedFor(entry.getKey(), shard, replayTimeout));
     }
 
     /** Returns whether every replica of {@code shard} is still opening, or replaying what the point has long passed. */

@@ -73,7 +73,8 @@ final class PointProposer {
                 register.getStore()::findCatalog,
                 point,
                 state.tick(),
-                isCatchingUp(point));
+                isCatchingUp(point),
+                hasShortLag(point) ? ReplicaTable.SHORT_REPLAY_TIMEOUT : ReplicaTable.RETURN_TIMEOUT);
         if (mayPropose) {
             Optional<Tick> candidate = hasShortLag(point)
                     ? selector.selectCandidateAfterShortLag(syncedTick)

@@ -29,6 +29,9 @@ final class ReplicaTable {
     /** A catch-up waits this long for a replica that has failed or stopped reporting, which covers a restart. */
     static final Duration RETURN_TIMEOUT = Duration.ofSeconds(45);
 
+    /** After a short lag, a catch-up waits this long for a replay to near the point, which covers one commit interval. */
+    static final Duration SHORT_REPLAY_TIMEOUT = Duration.ofSeconds(5);
+
     /**
      * The point waits for a shard that is up to this far behind it, which is 2 s at the highest tick rate. A second copy
      * that takes over is often that far behind, and its index answers nothing while it pursues a moving point.
@@ -53,6 +56,9 @@ final class ReplicaTable {
     private final Map<ReplicaId, Long> behindNanoTimes = new HashMap<>();
 
     private final Map<ReplicaId, FailurePeriod> failurePeriods = new HashMap<>();
+
+    /** Since when each replica has been replaying far behind the point. */
+    private final Map<ReplicaId, Long> replayStartNanoTimes = new HashMap<>();
 
     /** The newest tick that any replica of a shard has held, also before a restart, until the point is far past it. */
     private final Map<ShardId, Long> highestTickNumbers = new HashMap<>();
@@ -118,6 +124,26 @@ final class ReplicaTable {
     void observePoint(Tick point) {
         firstPointNumber = Math.min(firstPointNumber, point.number());
         highestTickNumbers.values().removeIf(number -> isFarBehind(number, point));
+        Map<ReplicaId, Long> previousNanoTimes = Map.copyOf(replayStartNanoTimes);
+        replayStartNanoTimes.clear();
+        reports.forEach((node, received) -> received.report().replicas().stream()
+                .filter(replica -> isReplayingFarBehind(replica, point))
+                .map(replica -> new ReplicaId(node, replica.shard()))
+                .forEach(id -> replayStartNanoTimes.put(id, previousNanoTimes.getOrDefault(id, loop.getNanoTime()))));
+    }
+
+    /** A replica without a tick is opening a commit, unless it is in its first step from the creation of its index. */
+    private static boolean isReplayingFarBehind(ReplicaStatus replica, Tick point) {
+        return replica.state() == ReplicaStatus.State.FOLLOWING
+                && (replica.heldTicks().isEmpty()
+                        ? replica.appliedSeqNo() == replica.shard().indexId()
+                        : isFarBehind(replica.heldTicks().getLast().number(), point));
+    }
+
+    /** Returns whether the replica has been open and far behind the point for {@code timeout}. */
+    boolean hasReplayedFor(String node, ShardId shard, Duration timeout) {
+        Long startNanos = replayStartNanoTimes.get(new ReplicaId(node, shard));
+        return startNanos != null && loop.getNanoTime() - startNanos >= loop.scaleTimeout(timeout.toNanos());
     }
 
     /** Returns whether this relay has seen the point move far past every replica of {@code shard}. */

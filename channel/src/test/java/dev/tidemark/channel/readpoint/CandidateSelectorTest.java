@@ -164,6 +164,22 @@ class CandidateSelectorTest {
     }
 
     @Test
+    void waitsDuringACatchUpForAReplayFarBehindThePointUntilTheTimeout() {
+        catchingUp = true;
+        point = createTick(100);
+        for (long second = 0; second <= ReplicaTable.RETURN_TIMEOUT.toSeconds(); second++) {
+            assertThat(selectTickNumber(101)).isEmpty();
+            simulation.runFor(Duration.ofSeconds(1));
+            reportOtherIndex(100, 101);
+            SimulatedRegion.INDEX_NODES.forEach(
+                    node -> report(node, createReplica(2, 0, FOLLOWING, 0, 30), createReplica(2, 1, FOLLOWING, 0, 30)));
+            table.observePoint(point);
+        }
+
+        assertThat(selectTickNumber(101)).contains(101L);
+    }
+
+    @Test
     void waitsDuringACatchUpForANodeThatStartsButNotForAnEmptyDisk() {
         catchingUp = true;
         reportOtherIndex(POINT, 9);
@@ -287,7 +303,8 @@ class CandidateSelectorTest {
     }
 
     private CandidateSelector createSelector() {
-        return new CandidateSelector(SimulatedRegion.REGION, table, catalogs, point, registerTick, catchingUp);
+        return new CandidateSelector(
+                SimulatedRegion.REGION, table, catalogs, point, registerTick, catchingUp, ReplicaTable.RETURN_TIMEOUT);
     }
 
     private void report(String node, ReplicaStatus... replicas) {

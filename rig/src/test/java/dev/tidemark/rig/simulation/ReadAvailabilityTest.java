@@ -101,6 +101,62 @@ class ReadAvailabilityTest {
         assertThat(lastStatus.lagMs()).isLessThan(1_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {7, 60})
+    void doesNotWaitForTheWholeReplayOfAnOnlyCopyThatLostItsDiskDuringACut(int cutSeconds) {
+        startCluster(1, Map.of());
+        createOtherIndex();
+        runForSeconds(30);
+        cluster.getNetwork()
+                .setPartition((from, to) -> from.startsWith(SizedRegion.NAME) != to.startsWith(SizedRegion.NAME));
+        runForSeconds(1);
+        restartSlowlyWithEmptyDisks(getHolder(0));
+        runForSeconds(cutSeconds);
+
+        cluster.getNetwork().setPartition((_, _) -> false);
+        runForSeconds(15);
+
+        assertThat(lastStatus.lagMs()).as(lastStatus::toString).isLessThan(1_000);
+    }
+
+    @Test
+    void doesNotWaitForTheWholeReplayOfAPassedShardAfterARestartOfAllRelays() {
+        startCluster(1, Map.of());
+        createOtherIndex();
+        runForSeconds(30);
+        restartSlowlyWithEmptyDisks(getHolder(0));
+        runForSeconds(10);
+
+        for (String name : List.of("eu-relay-1", "eu-relay-2", "eu-relay-3")) {
+            SimulatedNode relay = cluster.getNode(name);
+            relay.killProcess(relay.getDisks());
+            relay.startProcess();
+        }
+        runForSeconds(55);
+
+        assertThat(lastStatus.lagMs()).as(lastStatus::toString).isLessThan(1_000);
+    }
+
+    @Test
+    void waitsForAnOnlyCopyWhoseDiskHangsOnlyUntilItCountsAsDown() {
+        startCluster(1, Map.of());
+        createOtherIndex();
+
+        getHolder(0).blockIndexDisk();
+        getHolder(0).getCpu().setRate(0.1);
+        runForSeconds(8);
+        assertThat(lastStatus.lagMs()).isGreaterThan(5_000);
+        runForSeconds(10);
+
+        assertThat(lastStatus.lagMs()).isLessThan(1_000);
+    }
+
+    private static void restartSlowlyWithEmptyDisks(SimulatedNode node) {
+        node.killProcess(node.createEmptyDisks());
+        node.startProcess();
+        node.getCpu().setRate(0.1);
+    }
+
     @Test
     void namesAnIndexNodeThatIsAlsoARelayAndAcceptsNoConnections() {
         startCluster(1, Map.of());
