@@ -8,7 +8,7 @@
 
 **Cause.** The point and flow control followed only the best copy of a shard. The point cannot move back, so the survivor answers only once it has replayed its whole backlog.
 
-**Fix.** The second copies on each node have the same states in flow control as a region, and limit writes while current or saturated. A slow copy's backlog is thus held at 1.6 s, which a read outwaits.
+**Fix.** The second copies on each node have the same states in flow control as a region, and limit writes while current or saturated. A slow copy's backlog is thus held at 1.3 s, which a read outwaits.
 A paused or restarted copy holds nobody back while it catches up or gets faster; if it does neither for 12 s, writers wait for it too.
 
 **Tests.** `CatchUpLimitTest`, restored on the real `FlowControl`: under 3 s for a copy at 45 to 95% of the write rate, where the original allowed 25 s, and under 15 s at 12 to 30%.
@@ -25,3 +25,8 @@ A paused or restarted copy holds nobody back while it catches up or gets faster;
 
 **Why the read point cannot fix it.** With writers admitted faster than a copy applies, a write is either visible within 3 s, and then only on the first copy, or it is not visible. In the first case no right answer exists after that copy's
 loss. Making the point wait would trade an outage after two faults for a broken 3 s after one, so it was not built.
+
+**The floor, in numbers.** A copy that applies C writes/s under an admitted rate R is t × (1 − C/R) behind after t seconds. The script has C = 100 and R = 200, which is below the floor, so the copy is 15 s and
+3,000 writes behind at the kill. It needs 30 s to reach the published point, and any earlier answer would lower the watermark. Only a lower `write.min_rate` prevents that.
+
+The other case is a choice, not a limit. A copy at 450 of 1,000 writes/s that has paused for 120 s would catch up in 13 minutes if all writers were held to 29% of their rate. `CatchUpLimitTest` demands that they are not.

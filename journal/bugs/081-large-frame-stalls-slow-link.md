@@ -32,8 +32,24 @@ a change of parents. A kill and a pause of the leader gave 0.7 and 1.0 s.
 On that simulated link, which has no congestion window, a burst of megabytes into a short queue also still takes several times as long as it
 should. That case was not tried on real TCP.
 
+After the second fix of 82, the same dip gave 3.2 and 4.1 s, both without a change of parents. The pacer's round trips reached 2.0 and 1.3 s on a link of 250 ms, and its rate then fell to 43 and 30 Mbit/s.
+
+Neither experiment has flow control, so neither shows a broken promise. `flow_link_dip_on_short_queue.py` runs a dip to three quarters of the write rate on a whole cluster, and gave 1.7 s in one run. Its
+emulated link has no congestion window. A whole cluster on real TCP was not tried.
+
 ## Tried in vain
 - Fragments alone left the dip at 5.8 and 6.0 s.
 - A longer gap between frames, of 1.2 or 3 s, gave 6.0 to 6.8 s. Any late status restarted the short timeout.
 - Allowing 0.3 or 1.5 s in flight, instead of 0.5 s, made no clear difference.
 - 2 s of silence gave 3.2, 3.6 and 4.3 s, but would leave a cut under congestion only 0.5 s of the 3 s.
+- Five changes of the pacer left the simulated dip above 2 s. Three seeds each, against 2.5, 2.6 and 3.1 s:
+
+| change | maximum lag |
+| --- | --- |
+| Growth of at least 4% after a decrease, and a floor that outlasts one blocked round | 2.6, 3.0, 3.0 s |
+| Discarding the floor's samples when the link blocks, because the floor raised the rate from 11 to 28 Mbit/s on a link of 15 | 2.7, 2.5, 3.1 s |
+| That, with a new floor from the blocked rounds | 2.7, 2.5, 3.1 s |
+| The same, from the second blocked round on | 2.7, 2.5, 3.1 s |
+| The third, and a round counts as blocked if it has a long queue and delivers under 85% of the log's rate | 2.7, 2.5, 3.1 s |
+
+The last condition alone gave 3.6 and 3.2 s on real TCP.

@@ -25,6 +25,7 @@ is idle time. The floor, which hides this under steady writes, expires after 4 s
 **Fix.** Only the second consecutive round with a backlog can lower the rate, as was already the rule for blocked rounds.
 
 **Tests.** `SlowLinkTest.keepsTheRateOfTheLinkForABurstAfterAnIdlePeriod`, at four offsets within a round: up to 4.7 s before, and 1.7 to 2.0 s after.
+The script gave 1.5 and 1.3 s.
 
 **Cost.** A burst overflows a short queue for one more round. On a simulated link of 20 Mbit/s with a queue of 50 ms, it dropped 14 to 23 MB against 13 to 26, and lag fell from 3.0 to 4.4 s to 2.6 to 2.8 s.
 

@@ -20,7 +20,18 @@ combinations of burst and delay in the simulation, did not show the bug.
 **Cost.** A takeover by a relay that has just regained its sources can be 0.3 s later.
 
 ## Run 12's lag of 3.7 to 4.0 s
-It remains undiagnosed. Two of its three cases were in a burst of held writes, where bugs 81 and 82 apply, but nothing shows that they were the cause.
+Two of its three cases were in the burst after 12.6 s without writes, which began with a pause of the leader. That is the trigger of the pacer's defect in [82](082-burst-after-gateway-pause.md), and a new leader
+is that of [78](078-flow-control-turned-off.md). Both were in that run's code.
+
+[wan-link.py](../lag-after-faults/wan-link.py) repeats the burst on the kernel's TCP, at the run's rates and without flow control. We used `OUTAGE_SECONDS` of 12.5 and 12.7, `20:jitter=60 38:end`, an MTU of 9,000, and two runs at a time on five cores.
+
+| pacer | maximum lag after the outage |
+| --- | --- |
+| Run 12's | 8.1 and 10.8 s, still growing |
+| Fixed | 4.1 and 3.3 s, and then falling |
+
+The burst of 1.9 times the write rate for 6 s is assumed; flow control would end it at a backlog of about 1.5 s. So the defect suffices to explain those two cases, although no record proves that it did.
+Of the third, the journal has neither the time nor the fault, so it cannot be diagnosed.
 
 ## The stream's timeouts, added up
 The round trip is 250 ms. A parent is selected every 50 ms, and a status is up to 100 ms old. `FailoverTest` measures the time

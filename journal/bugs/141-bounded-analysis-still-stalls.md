@@ -25,7 +25,7 @@ documents well within the documented limits on tokens and patterns.
 
 **How it showed:** 74 documents just within the limit, in one bulk, were searchable after 8.0 s.
 
-**Cause:** Each cost 8 writes and a quarter of a second. Home did not even analyze a document that was too short to reach the limit,
+**Cause:** Each cost 7 writes and a quarter of a second. Home did not even analyze a document that was too short to reach the limit,
 although 7 kB of unclosed tags take 196,000,000 steps.
 
 **Fix:** Home counts the steps of each document, and also analyzes short texts if their analyzer can take over 128 steps per byte. 16 steps cost as much
@@ -33,7 +33,16 @@ as a byte, up to 256 KiB. The remaining steps enter `AnalysisWindow`. While 50,0
 such steps leaves the queue.
 
 **Tests:** `FlowControlTest.chargesDocumentsByTheirStepsOfAnalysis` and `doesNotSlowOtherWritesForDocumentsThatAwaitTheirAnalysis`: 6.7 to 10.1 s of lag
-before, and under 2.5 s now. The script `stress_accepted_documents_delay_replicas`.
+before, and under 2.5 s now. `stress_accepted_documents_delay_replicas` now also judges writes to another index, which were saved within 0.4 s. Their lag, in one run each:
+
+| documents | lag |
+| --- | --- |
+| Unclosed tags | 0.6 s |
+| `--stemmers` | 1.9 s |
+| `--trigrams` | 1.3 s |
+| `--trigrams` with `-XX:TieredStopAtLevel=1`, on a busy machine | **3.7 s** |
+
+The last run saved two documents, one at a time. No admission rule shortens the analysis of a single document, so a node that needs over 3 s for the limit's steps still exceeds the promise.
 
 **Cost:** The script's bulk saved 21 documents within `write.queue_timeout`, not 74; the rest got 429. While a connected region is stalled, the window opens only every 5 s.
 Home now analyzes every text under `html_strip`, a wide n-gram filter or the `keyword` tokenizer; that was not measured.

@@ -71,9 +71,18 @@ public final class WanNode implements RelayObserver {
             channel.appendBatch(history.listBatches().removeFirst());
             LockSupport.parkNanos(startNanos + i * BATCH_NANOS - System.nanoTime());
             double rampFactor = Math.min(1, Math.pow(i * BATCH_NANOS / 8e9, 2));
-            int payloadBytes = 1 + (int) (rampFactor * random.nextExponential() * megabits * BATCH_NANOS / 8e3);
+            int payloadBytes = 1 + (int) (rampFactor * computeBurstFactor(i * BATCH_NANOS / 1e9) * random.nextExponential() * megabits * BATCH_NANOS / 8e3);
             history.addOpaqueBatch(Arrays.copyOf(emptyPayload, payloadBytes), i % BATCHES_PER_TICK == 0);
         }
+    }
+
+    /** With OUTAGE_SECONDS, writes stop for that long after 12 s, and then arrive at 1.9 times their rate for 6 s. */
+    private static double computeBurstFactor(double seconds) {
+        double outageSeconds = Double.parseDouble(System.getenv().getOrDefault("OUTAGE_SECONDS", "0"));
+        if (outageSeconds == 0 || seconds < 12 || seconds > 18 + outageSeconds) {
+            return 1;
+        }
+        return seconds < 12 + outageSeconds ? 0 : 1.9;
     }
 
     private static void runRelay(RoleContext context, RoleContext indexContext, Disk disk, long startNanos)

@@ -1,8 +1,8 @@
 """BR-02: documents just within the limit on analysis are searchable over 3 s after their acknowledgement.
 
 It finds the longest run of unclosed tags that `html_strip` accepts, and saves one bulk of them, beside small writes to
-another index. --control uses closed tags. --short uses 7 kB of unclosed tags, which cannot reach the limit. --trigrams
-uses one long token under an `ngram` filter, and --stemmers plain text under 30 stemmers.
+another index. --control uses closed tags. --trigrams uses one long token under an `ngram` filter, and --stemmers
+plain text under 30 stemmers.
 """
 
 import json
@@ -23,7 +23,7 @@ def select_variant() -> tuple[dict, str, range]:
         return {"tokenizer": "keyword", "filter": ["trigrams"]}, "wool coat ", range(4_000, 0, -100)
     if "--stemmers" in sys.argv:
         return {"tokenizer": "standard", "filter": ["porter_stem"] * 30}, "woolen coats ", range(70_000, 0, -5_000)
-    counts = range(3_500 if "--short" in sys.argv else 12_000, 0, -500)
+    counts = range(12_000, 0, -500)
     return {"tokenizer": "standard", "char_filter": ["html_strip"]}, "<b>" if IS_CONTROL else "<?", counts
 
 
