@@ -67,6 +67,7 @@ public final class SimulatedChannel {
     private Duration diskLatency = Duration.ofMillis(2);
     private final Map<String, Duration> frameDelays = new TreeMap<>();
     private final Map<String, ShapedLink> localLinks = new TreeMap<>();
+    private final Set<String> wipedNodes = new TreeSet<>();
     private final Set<String> staleStores = new TreeSet<>();
     private String leader = "home-1";
     private TestHistory history;
@@ -146,6 +147,7 @@ public final class SimulatedChannel {
 
     public void wipeDisk(String node) {
         disks.remove(node);
+        wipedNodes.add(node);
     }
 
     /** Restarts home empty, with another history. */
@@ -319,6 +321,11 @@ public final class SimulatedChannel {
 
         Observer(String node) {
             this.node = node;
+        }
+
+        @Override
+        public boolean isRegisterEmpty() {
+            return wipedNodes.contains(node);
         }
 
         @Override

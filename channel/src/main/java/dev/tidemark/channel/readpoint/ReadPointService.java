@@ -176,6 +176,11 @@ public final class ReadPointService implements RelayObserver {
         return losslessRestoreSeqNo;
     }
 
+    @Override
+    public boolean isRegisterEmpty() {
+        return !store.getDurableState().voted();
+    }
+
     /**
      * A leaf relay is ready to take over from a voter once its log has reached the newest voting set, and the position
      * that home had when the process started, and while it keeps up with a voter. No relay is ready while its disk does not keep up.

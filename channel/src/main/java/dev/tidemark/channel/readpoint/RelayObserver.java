@@ -18,4 +18,9 @@ public interface RelayObserver {
     default long getLosslessRestoreSeqNo() {
         return 0;
     }
+
+    /** Returns whether the relay has not voted since its disk was empty. */
+    default boolean isRegisterEmpty() {
+        return false;
+    }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.channel.relay;
 
 import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.channel.log.SegmentLog;
+import dev.tidemark.channel.readpoint.RelayObserver;
 import dev.tidemark.channel.stream.ProgressTracker;
 import dev.tidemark.channel.stream.Subscriber;
 import dev.tidemark.channel.stream.Subscriber.Source;
@@ -21,7 +22,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ final class ParentSelector {
     private final RoleContext context;
     private final SegmentLog log;
     private final Subscriber subscriber;
-    private final LongSupplier losslessRestoreSeqNo;
+    private final RelayObserver observer;
     private final String self;
     private final boolean prefersFollowers;
 
@@ -82,8 +82,8 @@ final class ParentSelector {
     /** When this relay last had what the log nodes had, or changed its parent. */
     private long parentCurrentNanos;
 
-    ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber, LongSupplier losslessRestoreSeqNo) {
-        this.losslessRestoreSeqNo = losslessRestoreSeqNo;
+    ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber, RelayObserver observer) {
+        this.observer = observer;
         this.context = context;
         this.log = log;
         this.peerProgress = new ProgressTracker(
@@ -370,8 +370,12 @@ final class ParentSelector {
 
     private boolean awaitsPeersAtRestore(History history, long seqNo, List<Source> livePeers) {
         long restoreSeqNo = history.findPossibleRestoreSeqNo(seqNo);
-        if (restoreSeqNo <= Math.max(log.getHeadSeqNo(), history.reseedSeqNo())
-                || restoreSeqNo == losslessRestoreSeqNo.getAsLong()
+        // A power loss of home looks like a rollback, and must not stop two relays that have kept their disks.
+        boolean hasEmptiedRelay = observer.isRegisterEmpty()
+                || livePeers.stream().anyMatch(peer -> peer.status().upstream().registerEmpty());
+        if ((hasEmptiedRelay ? restoreSeqNo : history.findRestoreSeqNo(seqNo))
+                        <= Math.max(log.getHeadSeqNo(), history.reseedSeqNo())
+                || restoreSeqNo == observer.getLosslessRestoreSeqNo()
                 || livePeers.stream()
                         .anyMatch(peer -> peer.status()
                                         .history()

@@ -17,6 +17,7 @@ public final class QueuedRelayObserver implements RelayObserver {
     private volatile long replayFloorSeqNo;
 
     private volatile long losslessRestoreSeqNo;
+    private volatile boolean registerEmpty = true;
     private boolean polling;
 
     public QueuedRelayObserver(RelayObserver observer, EventLoop loop) {
@@ -52,7 +53,13 @@ public final class QueuedRelayObserver implements RelayObserver {
         return losslessRestoreSeqNo;
     }
 
+    @Override
+    public boolean isRegisterEmpty() {
+        return registerEmpty;
+    }
+
     private void pollFloor() {
+        registerEmpty = observer.isRegisterEmpty();
         losslessRestoreSeqNo = observer.getLosslessRestoreSeqNo();
         replayFloorSeqNo = observer.getReplayFloorSeqNo();
     }

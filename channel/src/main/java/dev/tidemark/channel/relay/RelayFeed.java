@@ -3,6 +3,7 @@ package dev.tidemark.channel.relay;
 import dev.tidemark.channel.backfill.BackfillForwarder;
 import dev.tidemark.channel.backfill.ProxiedBackfillRequest;
 import dev.tidemark.channel.log.SegmentLog;
+import dev.tidemark.channel.readpoint.RelayObserver;
 import dev.tidemark.channel.stream.HoleRepair;
 import dev.tidemark.channel.stream.InboundStream;
 import dev.tidemark.channel.stream.Publisher;
@@ -27,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,16 +65,15 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     private long liveWanBytes;
     private long gapCount;
 
-    /** {@code catalogListener} receives each new catalog before the log syncs its tick. */
-    RelayFeed(
-            RoleContext context, SegmentLog log, Consumer<Catalog> catalogListener, LongSupplier losslessRestoreSeqNo) {
+    /** {@code observer} receives each new catalog before the log syncs its tick. */
+    RelayFeed(RoleContext context, SegmentLog log, RelayObserver observer) {
         this.context = context;
         this.log = log;
-        this.catalogListener = catalogListener;
+        catalogListener = observer::onCatalog;
         gaplessNanos = context.loop().getNanoTime();
-        publisher = new Publisher(context, log, () -> upstream);
+        publisher = new Publisher(context, log, () -> upstream.withRegisterEmpty(observer.isRegisterEmpty()));
         subscriber = new Subscriber(context);
-        selector = new ParentSelector(context, log, subscriber, losslessRestoreSeqNo);
+        selector = new ParentSelector(context, log, subscriber, observer);
         repair = new HoleRepair(log, subscriber);
         forwarder = new BackfillForwarder(context, this);
         ProxiedBackfillRequest.registerHandler(context);

@@ -93,7 +93,7 @@ public final class RelayRole implements AutoCloseable {
         log.setSyncListener(checkpoint -> observer.onSyncedTick(checkpoint.tick()));
         context.endpoint().onRequest(DeleteScan.class, context.loop(), (_, scan) -> scan.readPage(log));
         context.endpoint().onRequest(CatalogLookup.class, context.loop(), (_, lookup) -> lookup.readCatalog(log));
-        RelayFeed feed = new RelayFeed(context, log, observer::onCatalog, observer::getLosslessRestoreSeqNo);
+        RelayFeed feed = new RelayFeed(context, log, observer);
         observer.onSyncedTick(log.getCheckpoint().tick());
         linkStatus = feed.getLinkStatus();
         EventLoop.Timer timer = context.loop().schedulePeriodically(STATUS_INTERVAL, () -> {

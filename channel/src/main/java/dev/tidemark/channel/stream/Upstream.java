@@ -12,6 +12,7 @@ import java.util.List;
  * @param path the relays between the source and the log node, nearest first
  * @param roundTripNanos the sum of the round trips along {@code path}
  * @param reachableSeqNo the highest position of the sources from which a relay could pull that copy, or 0
+ * @param registerEmpty whether it is a relay that has not voted since its disk was empty
  */
 public record Upstream(
         boolean connected,
@@ -20,7 +21,8 @@ public record Upstream(
         Access access,
         List<String> path,
         long roundTripNanos,
-        long reachableSeqNo) {
+        long reachableSeqNo,
+        boolean registerEmpty) {
     public static final Upstream NONE = new Upstream(false, false, false, Access.NONE, List.of(), 0, 0);
 
     /** From best to worst. */
@@ -32,6 +34,22 @@ public record Upstream(
          * its peers or theirs.
          */
         NONE
+    }
+
+    public Upstream(
+            boolean connected,
+            boolean reachesLeader,
+            boolean pullsWanCopy,
+            Access access,
+            List<String> path,
+            long roundTripNanos,
+            long reachableSeqNo) {
+        this(connected, reachesLeader, pullsWanCopy, access, path, roundTripNanos, reachableSeqNo, false);
+    }
+
+    public Upstream withRegisterEmpty(boolean empty) {
+        return new Upstream(
+                connected, reachesLeader, pullsWanCopy, access, path, roundTripNanos, reachableSeqNo, empty);
     }
 
     public static Upstream ofLogNode(boolean leader) {

@@ -9,10 +9,24 @@ import dev.tidemark.core.config.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RestoredHomeTest {
+    @Test
+    void twoRelaysWithTheirDisksFollowARebootedHome() {
+        SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
+        channel.killNode("eu-3");
+        TestHistory rebooted = new TestHistory(channel.topology, 8, (1L << 31) - 500);
+        rebooted.addCatalog(Settings.DEFAULTS, History.createRollbackEpochId(1));
+        channel.replaceHistory(rebooted);
+        channel.runWrites(Duration.ofSeconds(5));
+        channel.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(List.of("eu-1", "eu-2")).allMatch(channel::isCurrent);
+    }
+
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "false, true", "true, true"})
     void anEmptyAndALaggingRelayWaitForTheThird(boolean hasLaterWrites, boolean rolledBack) {
