@@ -1,7 +1,7 @@
 """OP-05: `export` omits the changes of definitions that the relays hold beyond a stalled read point.
 
 Needs permission to mount a tmpfs of 32 MB, which holds the index directories of us-west. While it is full, a setting changes and
-an alias is added. With --control it is not filled.
+an alias is added. With --control it is not filled. A race: a failed replica is reopened every 16 s or sooner, which moves the point.
 """
 
 import contextlib
@@ -57,7 +57,7 @@ def reproduce() -> list[str]:
         require_success("PUT", f"{url}/listings/_settings", {"allow_recreate": False})
         require_success("PUT", f"{url}/listings/_alias/shop")
         write_bulk(url, "shop", {"sold": None})
-        time.sleep(3)
+        time.sleep(0.5)
 
         kill_nodes(cluster, LOG_NODES)
         if not IS_CONTROL and send_request("GET", f"{region_url}/listings/_doc/sold").status != 200:

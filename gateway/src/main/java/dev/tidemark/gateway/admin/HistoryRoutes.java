@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -51,6 +50,7 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
      * @param remoteRelays the voting relays of the other regions
      */
     public record RegionHistory(
+            String name,
             long watermark,
             List<History.Epoch> epochs,
             @Nullable List<History.Epoch> homeEpochs,
@@ -74,10 +74,9 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                     Layouts.renderMappings(generation.layout()));
         }
 
-        public static List<ServedIndex> describeIndexes(
-                Catalog catalog, Function<IndexMetadata, Generation> generationSelector) {
+        public static List<ServedIndex> describeIndexes(Catalog catalog, String region) {
             return catalog.indexes().stream()
-                    .map(index -> describeIndex(index, generationSelector.apply(index)))
+                    .map(index -> describeIndex(index, index.getActiveGeneration(region)))
                     .toList();
         }
 
@@ -120,6 +119,7 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
         return RestResponse.ofJson(
                 200,
                 Json.MAPPER.writeValueAsBytes(new RegionHistory(
+                        point.region(),
                         point.tick().seqNo(),
                         point.catalog().history().epochs(),
                         homeEpochs,
@@ -131,8 +131,7 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
     }
 
     private List<ServedIndex> describeActiveGenerations(Catalog catalog) {
-        return ServedIndex.describeIndexes(
-                catalog, index -> index.getActiveGeneration(context.node().region()));
+        return ServedIndex.describeIndexes(catalog, context.node().region());
     }
 
     private <R> CompletableFuture<R> callRelay(RestRequest request, Request<R> call) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
-import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.gateway.admin.HistoryRoutes.PastIndexes;
 import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
@@ -100,7 +99,7 @@ public final class IndexExport {
         // The definitions where the histories part tell a lost change from one at the recovered home.
         Optional<List<ServedIndex>> baseIndexes = sharedHomeSeqNo == sharedBackupSeqNo
                         && sharedBackupSeqNo == backup.manifest().seqNo()
-                ? Optional.of(ServedIndex.describeIndexes(backupCatalog, IndexMetadata::getNewestActiveGeneration))
+                ? Optional.of(ServedIndex.describeIndexes(backupCatalog, region.name()))
                 : fetchPastIndexes(sharedHomeSeqNo);
         Map<String, String> baseIndexNamesByAlias = new TreeMap<>();
         ServedIndex baseIndex = null;

@@ -57,6 +57,7 @@ final class RelayDeletes {
                         .distinct()
                         .toList();
                 end = new RegionHistory(
+                        region.name(),
                         page.headSeqNo(),
                         page.epochs(),
                         region.homeEpochs(),

@@ -67,7 +67,7 @@ class IndexExportTest {
                         Generation.Source.HOME,
                         Map.of()))
                 .toList();
-        var index = new IndexMetadata(INDEX_ID, "items", generations, Map.of("eu", 1), null);
+        var index = new IndexMetadata(INDEX_ID, "items", generations, Map.of("eu", 1, "us", 2), null);
         Catalog catalog = new Catalog(1, HISTORY, topology, List.of(index), Settings.DEFAULTS);
         var state = new AppliedState(new LogPosition(1, 1), BACKUP_SEQ_NO, new Tick(BACKUP_SEQ_NO, 1, 1), catalog);
         try (DocumentStore store = new DocumentStore(storeDirectory, topology, 32 << 20, () -> {}, _ -> {})) {
@@ -142,6 +142,7 @@ class IndexExportTest {
         return switch (uri.getPath()) {
             case "/_history" ->
                 new RegionHistory(
+                        "eu",
                         READ_POINT_SEQ_NO,
                         HISTORY.epochs(),
                         null,
