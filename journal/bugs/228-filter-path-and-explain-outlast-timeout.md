@@ -9,5 +9,8 @@
 
 **Tests:** `HttpServerTest.stopsFilteringAtTheSearchTimeout`, `SearchBudgetsTest.reservesTheDescriptionsOfAnExplanation`; the script `stress_requests_outlast_timeout`.
 
-**Cost:** An `_explain` prints its query once more, and gets 400 if that product exceeds 75 million characters. Filtering has `search.timeout` anew, and not the request's own
-`timeout`, which the HTTP layer does not know.
+**Cost:** An `_explain` prints its query once more, and gets 400 if that product exceeds 75 million characters.
+
+**What remains:** Filtering has `search.timeout` anew, and not the request's own
+`timeout`, which the HTTP layer does not know. Nothing was tried: `ReadResponse` would have to carry the time that is left. The script
+`stress_filter_path_outlasts_timeout` shows it, and is expected to fail.
