@@ -6,7 +6,8 @@
 
 **Cause:** A `nested` field is not indexed, so it was parsed as an object with `enabled: false`.
 
-**Fix:** In indexing version 3, its content is checked against the names and objects of its definition.
+**Fix:** In indexing version 3, its content is checked against the names and objects of its definition. The first version also refused
+an unknown field with the value null, and a blank key without `strict`. An independent model tester found that OpenSearch accepts both.
 
 **Tests:** `IndexingVersionTest.validatesTheStructureOfANestedFieldInVersion3`; the script `search_nested_ignores_strict`.
 

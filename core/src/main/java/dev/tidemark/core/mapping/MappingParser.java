@@ -191,7 +191,8 @@ final class MappingParser {
         reader.listProperties("properties")
                 .forEach(property -> properties.put(
                         property.getKey(), parseStructure(property.getKey(), property.getValue(), strict)));
-        return new ObjectMapping(name, strict ? Dynamic.STRICT : Dynamic.FALSE, enabled, Map.copyOf(properties), null);
+        return new ObjectMapping(
+                name, strict ? Dynamic.NESTED_STRICT : Dynamic.NESTED, enabled, Map.copyOf(properties), null);
     }
 
     private FieldMapping parseField(String name, String type, JsonObjectReader reader) {

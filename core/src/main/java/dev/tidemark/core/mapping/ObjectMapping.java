@@ -24,6 +24,8 @@ public record ObjectMapping(
         TRUE,
         /** The field is part of a {@code nested} object, which is not indexed. A search that names it is rejected. */
         NESTED,
+        /** As {@link #NESTED}, and a document that contains it is rejected unless its value is null. */
+        NESTED_STRICT,
         /** A document may contain it; a search treats it as absent. */
         FALSE,
         /** A document that contains it is rejected; a search treats it as absent. */

@@ -178,7 +178,8 @@ final class SourceParser {
             return mapping;
         }
         String[] path = name.split("\\.", 2);
-        if (path[0].isBlank() || (object.name().isEmpty() && MappingParser.METADATA_FIELDS.contains(path[0]))) {
+        if ((path[0].isBlank() && object.dynamic() != Dynamic.NESTED)
+                || (object.name().isEmpty() && MappingParser.METADATA_FIELDS.contains(path[0]))) {
             throw createError(id, "field name [" + name + "] is empty or reserved for metadata");
         }
         mapping = object.properties().get(path[0]);
@@ -189,7 +190,8 @@ final class SourceParser {
             throw createError(
                     id, "field [" + mapping.getName() + "] is not an object, so it cannot contain [" + path[1] + "]");
         }
-        if (object.dynamic() == Dynamic.STRICT) {
+        if (object.dynamic() == Dynamic.STRICT
+                || (object.dynamic() == Dynamic.NESTED_STRICT && parser.currentToken() != JsonToken.VALUE_NULL)) {
             onStrictViolation.accept(new ApiException(
                     400,
                     Schema.STRICT_ERROR_TYPE,

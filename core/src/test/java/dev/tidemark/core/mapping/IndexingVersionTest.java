@@ -156,6 +156,8 @@ class IndexingVersionTest {
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             {'n': [{'shop': 'a', 'point': {'lat': 1, 'lon': 2}, 'open': {'any': 1}}, null]}; ``
             {'n.shop': 'a'}; ``
+            {'n': {'other': null}}; ``
+            {'n': {'open': {' ': 1}}}; ``
             {'n': 'a'}; f=rejected
             {'n': {'open': [1]}}; f=rejected
             {'n': [{'other': 1}]}; f=rejected
