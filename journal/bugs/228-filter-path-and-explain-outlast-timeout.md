@@ -11,6 +11,5 @@
 
 **Cost:** An `_explain` prints its query once more, and gets 400 if that product exceeds 75 million characters.
 
-**What remains:** Filtering has `search.timeout` anew, and not the request's own
-`timeout`, which the HTTP layer does not know. Nothing was tried: `ReadResponse` would have to carry the time that is left. The script
-`stress_filter_path_outlasts_timeout` shows it, and is expected to fail.
+**Tried in vain:** Giving every filter `search.timeout`. A search with a timeout of 5 s then took 30 s, so a single search now passes on the time that it has left.
+The script `stress_filter_path_outlasts_timeout` alone covers that.

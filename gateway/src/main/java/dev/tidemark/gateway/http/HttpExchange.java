@@ -8,9 +8,11 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,7 @@ final class HttpExchange {
     private final Environment environment;
     private final HttpRequest head;
     private final EventExecutor ioThread;
+    private final AtomicReference<Duration> filterTimeout;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<RestResponse> response = new CompletableFuture<>();
     private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
@@ -71,6 +74,7 @@ final class HttpExchange {
         this.ioThread = ioThread;
         this.environment = environment;
         this.head = head;
+        filterTimeout = new AtomicReference<>(environment.filterTimeout());
         try {
             if (head.decoderResult().isSuccess()) {
                 admitRequest();
@@ -202,8 +206,8 @@ final class HttpExchange {
             RestResponse plain = reserveResponse(
                     share, failure == null ? value : RestResponse.ofError(RestResponse.toApiException(failure)));
             if (format.changesBody(plain)) {
-                long deadlineNanos =
-                        System.nanoTime() + environment.filterTimeout().toNanos();
+                long deadlineNanos = System.nanoTime()
+                        + Objects.requireNonNull(filterTimeout.get()).toNanos();
                 boolean isSlowRead = access == Access.READ
                         && !format.filters().isEmpty()
                         && plain.body().length >= MIN_SLOW_FILTER_BYTES;
@@ -236,7 +240,7 @@ final class HttpExchange {
         }
         if (System.nanoTime() - deadlineNanos > 0) {
             throw new ApiException(
-                    504, "timeout_exception", "[filter_path] exceeded [search.timeout]; use fewer patterns with [**]");
+                    504, "timeout_exception", "[filter_path] exceeded the read timeout; use fewer patterns with [**]");
         }
     }
 
@@ -281,7 +285,8 @@ final class HttpExchange {
                 body.toByteArray(),
                 admitted.reservation(),
                 disconnection,
-                ioThread);
+                ioThread,
+                filterTimeout);
         return admitted.route().handler().handleRequest(request);
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -29,6 +30,7 @@ public final class RestRequest {
     private final RequestBudget.Reservation reservation;
     private final CompletableFuture<Void> disconnection;
     private final EventExecutor ioThread;
+    private final AtomicReference<Duration> filterTimeout;
 
     RestRequest(
             AccessControl accessControl,
@@ -38,7 +40,9 @@ public final class RestRequest {
             byte[] body,
             RequestBudget.Reservation reservation,
             CompletableFuture<Void> disconnection,
-            EventExecutor ioThread) {
+            EventExecutor ioThread,
+            AtomicReference<Duration> filterTimeout) {
+        this.filterTimeout = filterTimeout;
         this.accessControl = accessControl;
         this.head = head;
         this.target = target;
@@ -213,6 +217,11 @@ public final class RestRequest {
                 throw ApiException.unavailable("the connection is closed");
             }
         });
+    }
+
+    /** Sets the time within which {@code filter_path} must be applied to the response. */
+    public void setFilterTimeout(Duration timeout) {
+        filterTimeout.set(timeout);
     }
 
     public boolean isDisconnected() {

@@ -171,10 +171,10 @@ public final class ReadRoutes {
 
     private static CompletableFuture<RestResponse> formatResponse(
             RestRequest request, CompletableFuture<ReadResponse> read) {
-        return request.cancelOnDisconnect(read)
-                .thenApply(response -> ReadProtocol.addHeaders(
-                        RestResponse.ofJson(response.status(), response.body()),
-                        response.point(),
-                        response.generation()));
+        return request.cancelOnDisconnect(read).thenApply(response -> {
+            Optional.ofNullable(response.remainingTime()).ifPresent(request::setFilterTimeout);
+            return ReadProtocol.addHeaders(
+                    RestResponse.ofJson(response.status(), response.body()), response.point(), response.generation());
+        });
     }
 }

@@ -440,7 +440,9 @@ public final class ReadOperations {
         CompletableFuture<ReadResponse> response = result.thenApplyAsync(
                 outcome -> switch (outcome) {
                     case ReadResult.Success<ResponseWriter> success ->
-                        success.value().writeResponse(success.point(), memoryReserver);
+                        success.value()
+                                .writeResponse(success.point(), memoryReserver)
+                                .withRemainingTime(read.searches().size() == 1 ? task.getRemainingTime() : null);
                     case ReadResult.Failure<ResponseWriter> failure ->
                         ResponseWriter.createErrorWriter(read.indexName(), failure.error())
                                 .writeResponse(failure.point(), _ -> {});

@@ -168,6 +168,10 @@ final class ReadTask {
         return callsAbandoned;
     }
 
+    Duration getRemainingTime() {
+        return computeRemainingTime(requestTimeout);
+    }
+
     Duration getMaxTimeout() {
         return maxTimeout;
     }
