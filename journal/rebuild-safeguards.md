@@ -13,7 +13,7 @@ Under `dynamic: false` a query on an unmapped field matches nothing, so a `must_
 | **A list of field names** | A confirmation covers only the fields that its author saw. The error prints the list. |
 
 A removed `copy_to` and `index: false` empty a field in the same way, so they count. A changed analyzer does not: it is the usual purpose of a rebuild.
-Neither do parameters such as `normalizer`, `null_value` and `ignore_above`, although omitting one also changes matches.
+Neither does a `normalizer`. `null_value` and `ignore_above` were exempt too, which was [bug 242](bugs/242-rebuild-drops-values-unconfirmed.md).
 
 ## The lost manual cutover
 The catalog held only the latest rebuild. Starting generation 3 overwrote the list of regions that might switch to 2, and after an abort any region could.

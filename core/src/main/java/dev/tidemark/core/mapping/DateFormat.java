@@ -68,6 +68,10 @@ public final class DateFormat {
         return new DateFormat(format, alternatives);
     }
 
+    boolean containsAlternatives(DateFormat other) {
+        return List.of(format.split("\\|\\|", -1)).containsAll(List.of(other.format.split("\\|\\|", -1)));
+    }
+
     boolean hasLegacyPrefix() {
         return format.startsWith(LEGACY_PREFIX);
     }

@@ -97,6 +97,19 @@ public abstract sealed class FieldMapping implements Mapping
      */
     abstract void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document);
 
+    /** Returns the parsed {@code null_value}. */
+    @Nullable
+    Object findNullValue() {
+        return null;
+    }
+
+    /** Returns a parameter by which this field skips a value that {@code previous} indexes, without rejecting the document. */
+    @Nullable
+    String findNarrowedParameter(FieldMapping previous) {
+        Object previousNullValue = previous.findNullValue();
+        return previousNullValue == null || previousNullValue.equals(findNullValue()) ? null : "null_value";
+    }
+
     /** Returns whether a malformed value is skipped instead of rejecting the document. */
     boolean ignoresMalformed() {
         return false;

@@ -28,6 +28,12 @@ public final class GeoPointMapping extends FieldMapping {
     }
 
     @Override
+    @Nullable
+    Object findNullValue() {
+        return nullValue;
+    }
+
+    @Override
     void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document) {
         if (text != null && !quoted) {
             throw new IllegalArgumentException("expected a geo point");

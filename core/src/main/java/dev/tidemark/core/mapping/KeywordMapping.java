@@ -65,6 +65,20 @@ public final class KeywordMapping extends FieldMapping {
     }
 
     @Override
+    @Nullable
+    Object findNullValue() {
+        return nullValue;
+    }
+
+    @Override
+    @Nullable
+    String findNarrowedParameter(FieldMapping previous) {
+        return previous instanceof KeywordMapping keyword && maxLength < keyword.maxLength
+                ? "ignore_above"
+                : super.findNarrowedParameter(previous);
+    }
+
+    @Override
     void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document) {
         String value = text == null ? nullValue : text;
         if (value == null || value.length() > maxLength || !(isIndexed() || hasDocValues())) {

@@ -142,6 +142,11 @@ public final class MappingChanges {
             } else if (isSearchable(previous, field)
                     && (!isSearchable(next, nextField) || (field.isIndexed() && !nextField.isIndexed()))) {
                 changes.put(name, "is no longer indexed");
+            } else if (isSearchable(previous, field)) {
+                String parameter = nextField.findNarrowedParameter(field);
+                if (parameter != null) {
+                    changes.put(name, "may lose values by its new [" + parameter + "]");
+                }
             }
         }
         for (FieldMapping field : previous.getFields()) {

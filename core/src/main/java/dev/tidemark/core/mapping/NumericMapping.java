@@ -87,6 +87,27 @@ public final class NumericMapping extends FieldMapping {
     }
 
     @Override
+    @Nullable
+    Object findNullValue() {
+        return nullValue;
+    }
+
+    @Override
+    @Nullable
+    String findNarrowedParameter(FieldMapping previous) {
+        // Without ignore_malformed, such a value fails the rebuild.
+        if (ignoreMalformed && previous instanceof NumericMapping numeric) {
+            if (numeric.coerce && !coerce) {
+                return "coerce";
+            }
+            if (!dateFormat.containsAlternatives(numeric.dateFormat)) {
+                return "format";
+            }
+        }
+        return super.findNarrowedParameter(previous);
+    }
+
+    @Override
     void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document) {
         if (quoted && !coerce) {
             throw new IllegalArgumentException("value is a string, and [coerce] is false");

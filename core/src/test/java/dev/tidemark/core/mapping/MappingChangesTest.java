@@ -18,6 +18,16 @@ class MappingChangesTest {
             'o.k': {'type': 'text', 'copy_to': 'all'} | 'o': {'enabled': false, 'properties': {'k': {'type': 'text', 'copy_to': 'all'}}} | [all, o.k]
             'k': {'type': 'keyword'} | 'k': {'type': 'keyword', 'index': false} | [k]
             'k': {'type': 'keyword', 'index': false} | 'k': {'type': 'keyword'}, 'n': {'type': 'long'} | []
+            'k': {'type': 'keyword'} | 'k': {'type': 'keyword', 'ignore_above': 0} | [k]
+            'k': {'type': 'keyword', 'ignore_above': 9} | 'k': {'type': 'keyword', 'ignore_above': 10, 'null_value': 'a'} | []
+            'k': {'type': 'keyword', 'null_value': 'a'} | 'k': {'type': 'keyword'} | [k]
+            'k': {'type': 'long', 'null_value': 1} | 'k': {'type': 'long', 'null_value': 2} | [k]
+            'k': {'type': 'geo_point', 'null_value': '1,2'} | 'k': {'type': 'geo_point'} | [k]
+            'k': {'type': 'geo_point', 'null_value': '1,2'} | 'k': {'type': 'geo_point', 'null_value': [2, 1]} | []
+            'k': {'type': 'long'} | 'k': {'type': 'long', 'coerce': false, 'ignore_malformed': true} | [k]
+            'k': {'type': 'date'} | 'k': {'type': 'date', 'format': 'dd.MM.yyyy', 'ignore_malformed': true} | [k]
+            'k': {'type': 'date'} | 'k': {'type': 'date', 'format': 'dd.MM.yyyy'} | []
+            'k': {'type': 'date', 'format': 'date'} | `'k': {'type': 'date', 'format': 'date||year', 'ignore_malformed': true}` | []
             """)
     void findsFieldsThatAreNoLongerIndexed(String previousFields, String nextFields, String expectedNames) {
         assertThat(findBrokenFields(createLayout("", previousFields), createLayout("", nextFields)))
