@@ -231,7 +231,7 @@ public final class MappingChanges {
         return "no longer receives the values of [" + origin + "]";
     }
 
-    private static boolean isSearchable(Schema schema, FieldMapping field) {
+    static boolean isSearchable(Schema schema, FieldMapping field) {
         return (field.isIndexed() || field.hasDocValues()) && schema.readsPath(field.getName());
     }
 }

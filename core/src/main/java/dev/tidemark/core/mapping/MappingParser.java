@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.ObjectMapping.Dynamic;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class MappingParser {
     private final int indexingVersion;
     private final Map<String, Mapping> mappingsByPath = new TreeMap<>();
     private final Map<FieldMapping, List<String>> copyTargetNames = new LinkedHashMap<>();
+    private final List<String> rootIncludingNames = new ArrayList<>();
 
     MappingParser(Analyzers analyzers, int indexingVersion) {
         this.indexingVersion = indexingVersion;
@@ -131,6 +133,11 @@ final class MappingParser {
         return mappingsByPath;
     }
 
+    /** Returns the {@code nested} objects that contain one with {@code include_in_root}. */
+    List<String> getRootIncludingNames() {
+        return rootIncludingNames;
+    }
+
     private ObjectMapping parseObject(String path, JsonObjectReader reader, Dynamic inheritedDynamic) {
         String dynamicText = reader.findString("dynamic");
         Dynamic dynamic = switch (dynamicText) {
@@ -161,6 +168,9 @@ final class MappingParser {
             case "nested" -> {
                 if (definition.findValue("copy_to") != null) {
                     throw reader.createError("is [nested], so it is not indexed and does not support [copy_to]");
+                }
+                if (definition.findValues("include_in_root").stream().anyMatch(value -> value.asBoolean(false))) {
+                    rootIncludingNames.add(name);
                 }
                 List.of("properties", "dynamic").forEach(reader::findNode);
                 yield new ObjectMapping(

@@ -59,16 +59,18 @@ public final class Schema {
     private final Analyzers analyzers;
     private final RootMapping root;
 
-    private final List<ObjectMapping> objects = new ArrayList<>();
+    private final List<ObjectMapping> objects;
+    private final List<String> rootIncludingNames;
     private final Map<String, Mapping> mappingsByPath;
-    private final List<FieldMapping> fields = new ArrayList<>();
+    private final List<FieldMapping> fields;
     private final List<SortKey> sortKeys;
     private final boolean compressesSources;
     private final double maxTokensPerByte;
     private final double maxStepsPerByte;
     private final double maxIndexingWeight;
     private final boolean hasExpensiveAnalyzer;
-    private final Analyzer analyzer = new FieldAnalyzer();
+    private final Analyzer analyzer;
+    private final Consumer<String> nameCheck;
 
     Schema(Layout layout) {
         indexingVersion = layout.indexingVersion();
@@ -83,6 +85,11 @@ public final class Schema {
         MappingParser parser = new MappingParser(analyzers, indexingVersion);
         root = parser.parseRoot(Layouts.renderMappings(layout));
         mappingsByPath = new HashMap<>(parser.getMappingsByPath());
+        rootIncludingNames = parser.getRootIncludingNames();
+        analyzer = new FieldAnalyzer();
+        nameCheck = _ -> {};
+        fields = new ArrayList<>();
+        objects = new ArrayList<>();
         for (Mapping mapping : parser.getMappingsByPath().values()) {
             if (mapping instanceof FieldMapping field) {
                 fields.add(field);
@@ -98,6 +105,29 @@ public final class Schema {
         hasExpensiveAnalyzer = fields.stream().anyMatch(Schema::isAnalyzerExpensive);
         compressesSources = settings.path("codec").asString("").matches("(?i)best_compression|zlib|zstd|zstd_no_dict");
         sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
+    }
+
+    private Schema(Schema original, Consumer<String> nameCheck) {
+        this.nameCheck = nameCheck;
+        indexingVersion = original.indexingVersion;
+        analyzers = original.analyzers;
+        root = original.root;
+        objects = original.objects;
+        rootIncludingNames = original.rootIncludingNames;
+        mappingsByPath = original.mappingsByPath;
+        fields = original.fields;
+        sortKeys = original.sortKeys;
+        compressesSources = original.compressesSources;
+        maxTokensPerByte = original.maxTokensPerByte;
+        maxStepsPerByte = original.maxStepsPerByte;
+        maxIndexingWeight = original.maxIndexingWeight;
+        hasExpensiveAnalyzer = original.hasExpensiveAnalyzer;
+        analyzer = original.analyzer;
+    }
+
+    /** Returns a view of this schema that passes each field name and pattern of a search to {@code newNameCheck}, which may throw. */
+    public Schema withNameCheck(Consumer<String> newNameCheck) {
+        return new Schema(this, newNameCheck);
     }
 
     /** Returns the highest sum of {@code cost} over the fields that receive one value. */
@@ -388,10 +418,13 @@ public final class Schema {
      */
     public @Nullable FieldMapping resolveField(String path) {
         Mapping mapping = mappingsByPath.get(path);
+        if (mapping == null) {
+            checkNameLength(path);
+        }
+        nameCheck.accept(path);
         if (mapping != null) {
             return mapping instanceof FieldMapping field ? field : null;
         }
-        checkNameLength(path);
         ObjectMapping parent = findEnclosingObject(path);
         if (parent.dynamic() == Dynamic.NESTED) {
             throw createQueryError(
@@ -406,9 +439,18 @@ public final class Schema {
         return null;
     }
 
-    /** Throws if {@code pattern}, which has a {@code *}, could select an unmapped field that the mapping asks to add. */
+    /** Throws if {@code pattern}, which has a {@code *}, could select an unmapped field that the mapping asks to add, or a nested one that it includes in the root. */
     public void checkPattern(String pattern) {
         checkNameLength(pattern);
+        nameCheck.accept(pattern);
+        String prefix = pattern.substring(0, pattern.indexOf('*'));
+        for (String name : rootIncludingNames) {
+            if (name.startsWith(prefix) || prefix.startsWith(name + ".")) {
+                throw createQueryError(
+                        "pattern [" + pattern + "] could select fields with [include_in_root] in the [nested] object ["
+                                + name + "], which is not indexed");
+            }
+        }
         if (maySelectUnmappedField(pattern, Dynamic.TRUE)) {
             throw createQueryError("pattern [" + pattern
                     + "] could select fields that [dynamic_templates] or [dynamic: true] would add, but only "

@@ -83,7 +83,8 @@ final class ComposedSearch {
                         searches.parent().body(), "explain", "action_request_validation_exception")
                 .getNode("query");
         new QueryParser(
-                        searches.getSchema(),
+                        AddedFieldCheck.createCheck(searches.session(), indexName)
+                                .createSearchSchema(),
                         searches.limits().maxNestingDepth(),
                         searches.task().getNowMillis())
                 .parseQuery(query);

@@ -98,26 +98,30 @@ public final class ReadOperations {
         return new SnapshotSearch(context, indexName, keepAlive.plus(limits.timeout()));
     }
 
-    /** Searches the watermark of the first successful page of {@code snapshot}. Only that page needs to meet {@code demand}. */
+    /** Finds documents to delete, at the watermark of the first successful page of {@code snapshot}. Only that page needs to meet {@code demand}. */
     public CompletableFuture<ReadResponse> searchSnapshot(
             SnapshotSearch snapshot, ObjectNode body, FreshnessDemand demand, LongConsumer memoryReserver) {
         return executeRead(
                         snapshot.isPinned() ? FreshnessDemand.NONE : demand,
                         memoryReserver,
                         workers,
-                        () -> new Read(
-                                snapshot.getIndexName(),
-                                (task, session) -> snapshot.openSession(task, session)
-                                        .thenComposeAsync(
-                                                pinned -> new SearchOperation(
-                                                                ReadRequests.parseSearch(
-                                                                        snapshot.getIndexName(), Map.of(), body, null),
-                                                                task,
-                                                                pinned,
-                                                                limits,
-                                                                new AtomicLong())
-                                                        .executeSearch(),
-                                                workers)))
+                        () -> new Read(snapshot.getIndexName(), (task, session) -> {
+                            if (!snapshot.isPinned()) {
+                                AddedFieldCheck.createCheck(session, snapshot.getIndexName())
+                                        .checkDeletion(body.get("query"), limits, task.getNowMillis());
+                            }
+                            return snapshot.openSession(task, session)
+                                    .thenComposeAsync(
+                                            pinned -> new SearchOperation(
+                                                            ReadRequests.parseSearch(
+                                                                    snapshot.getIndexName(), Map.of(), body, null),
+                                                            task,
+                                                            pinned,
+                                                            limits,
+                                                            new AtomicLong())
+                                                    .executeSearch(),
+                                            workers);
+                        }))
                 .thenApply(snapshot::recordResponse);
     }
 

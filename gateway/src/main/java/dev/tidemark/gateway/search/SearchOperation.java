@@ -46,6 +46,7 @@ final class SearchOperation {
     private final SearchDefinition definition;
     private final List<ShardId> shards;
     private final String concreteIndexName;
+    private final AddedFieldCheck addedFieldCheck;
     private final OperationLimits<ShardSearchResponse> roundLimits;
 
     /** {@code responseByteCount} is shared by the searches of one response, and is bounded by the fetch limit. */
@@ -68,6 +69,7 @@ final class SearchOperation {
         task.checkSourceAccess(definition.hitFields().source());
         shards = index.listShards(generation);
         concreteIndexName = index.name();
+        addedFieldCheck = new AddedFieldCheck(index, generation);
         definition.checkQueries(search.json().length, Schema.of(generation.layout()), limits, task.getNowMillis());
         long limit = definition.hitCountLimit();
         if (search.totalAsInteger()
@@ -79,11 +81,20 @@ final class SearchOperation {
     }
 
     CompletableFuture<ResponseWriter> executeSearch() {
-        return searchShards(task.hasLaterRoundFailed()).whenComplete((_, failure) -> {
+        CompletableFuture<ResponseWriter> response = addedFieldCheck.mayRefuseSearches()
+                ? CompletableFuture.runAsync(this::checkAddedFields, task.getWorkers())
+                        .thenCompose(_ -> searchShards(task.hasLaterRoundFailed()))
+                : searchShards(task.hasLaterRoundFailed());
+        return response.whenComplete((_, failure) -> {
             if (failure != null) {
                 releaseResponses();
             }
         });
+    }
+
+    private void checkAddedFields() {
+        roundLimits.checkDeadline();
+        addedFieldCheck.checkSearch(search.body(), limits, task.getNowMillis());
     }
 
     /** Reports that the result is no longer used. */

@@ -51,6 +51,42 @@ class DynamicMappingTest {
     }
 
     @Test
+    void ignoresAnUnmappedGeoFieldOnlyIfItIsAbsent() {
+        for (String query : List.of(
+                "{'geo_distance': {'distance': '1km', 'FIELD': '1,1', 'ignore_unmapped': true}}",
+                "{'geo_bounding_box': {'FIELD': {'top_left': '2,0', 'bottom_right': '0,2'}, 'ignore_unmapped': true}}")) {
+            index.assertRefused(
+                    "{'query': " + query.replace("FIELD", "pickup") + "}", "[pickup] is not in the mapping");
+            assertThat(index.searchIds(query.replace("FIELD", "seller.pickup"))).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesExistsOnAFieldThatIsOnlyStored() throws IOException {
+        try (SmallIndex stored = new SmallIndex(
+                "",
+                "'image.url': {'type': 'keyword', 'index': false, 'doc_values': false, 'store': true}",
+                "{'image': {'url': 'a'}}")) {
+            for (String name : List.of("image.url", "image", "*")) {
+                stored.assertRefused("{'query': {'exists': {'field': '" + name + "'}}}", "[image.url]");
+            }
+        }
+    }
+
+    @Test
+    void refusesPatternsThatSelectNestedFieldsIncludedInTheRoot() throws IOException {
+        try (SmallIndex nested = new SmallIndex(
+                "",
+                "'title': {'type': 'text'}, 'offers': {'type': 'nested', 'properties': {'shop': {'type': 'nested', 'include_in_root': true}}}",
+                "{'title': 'a', 'offers': {'shop': {'name': 'b'}}}")) {
+            for (String name : List.of("offers", "offers.shop.*", "*")) {
+                nested.assertRefused("{'query': {'exists': {'field': '" + name + "'}}}", "[include_in_root]");
+            }
+            assertThat(nested.searchIds("{'exists': {'field': 't*'}}")).containsExactly(1);
+        }
+    }
+
+    @Test
     void expandsPatternsThatSelectOnlyMappedFields() {
         assertThat(index.searchIds("{'multi_match': {'query': 'ann red', 'fields': ['seller.*', 'all.*']}}"))
                 .containsExactly(2);

@@ -11,6 +11,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -113,7 +114,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     private volatile long watermark = WATERMARK;
     private final Layout layout;
-    private final Catalog catalog;
+    private volatile Catalog catalog;
     private volatile List<IndexSearcher> searchers = new ArrayList<>();
     private final List<List<IndexSearcher>> searchersByTick = new ArrayList<>(List.of(searchers));
     private final List<ShardWriter> writers = new ArrayList<>();
@@ -168,6 +169,31 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
             workerTaskCount.incrementAndGet();
             task.run();
         });
+    }
+
+    /** Adds generation 2 to the catalog. This region still serves generation 1, and another one {@code otherRegionGeneration}. */
+    void beginRebuild(String definition, int otherRegionGeneration, boolean retainsPrevious) {
+        Catalog previous = catalog;
+        IndexMetadata index = previous.getIndex("items");
+        Generation target = new Generation(
+                2,
+                2,
+                Layouts.parseLayout(parseJson(definition), layout, Settings.DEFAULTS),
+                Generation.Source.HOME,
+                Map.of());
+        Rebuild rebuild = new Rebuild(
+                2,
+                Rebuild.State.STARTED,
+                false,
+                List.of(),
+                null,
+                List.of(),
+                new Rebuild.Fallback(1, retainsPrevious ? 1000L : null, 0),
+                0,
+                Map.of());
+        IndexMetadata rebuilding = index.withGenerations(
+                List.of(index.getTargetGeneration(), target), Map.of("eu", 1, "us", otherRegionGeneration), rebuild);
+        catalog = new Catalog(3, History.EMPTY, previous.topology(), List.of(rebuilding), Settings.DEFAULTS);
     }
 
     /** Parses JSON that is written with single quotes. */
@@ -277,7 +303,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     @Override
     public Generation getActiveGeneration(IndexMetadata index) {
-        return index.getTargetGeneration();
+        return index.getActiveGeneration("eu");
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.query.JsonQueries;
 import java.io.IOException;
@@ -43,7 +44,18 @@ public abstract sealed class BucketAggregation extends Aggregation
     record Selection(int[] ordinals, long omittedDocCount, long maxOmittedCount) {}
 
     /** A bucket of a response: its index among its siblings, and its property name if they are keyed. */
-    record ResultBucket(int index, @Nullable String name, ObjectNode json) {}
+    record ResultBucket(int index, @Nullable String name, ObjectNode json) {
+        /** Returns the scalar property {@code name}. Throws status 400 if the result of a sub-aggregation has replaced it. */
+        JsonNode getProperty(String name) {
+            JsonNode value = json.get(name);
+            if (value.isObject()) {
+                throw ApiException.illegalArgument(
+                        "an aggregation above [top_hits] cannot have a sub-aggregation named [" + name
+                                + "], because its buckets have that property");
+            }
+            return value;
+        }
+    }
 
     BucketAggregation(String name, List<Aggregation> children) {
         super(name);
@@ -71,7 +83,7 @@ public abstract sealed class BucketAggregation extends Aggregation
                     .forEach(json -> buckets.add(new ResultBucket(buckets.size(), null, (ObjectNode) json)));
         }
         for (ResultBucket bucket : buckets) {
-            boolean empty = bucket.json().get("doc_count").asLong() == 0;
+            boolean empty = bucket.getProperty("doc_count").asLong() == 0;
             visitor.accept(
                     bucket.json(), empty ? JsonQueries.createDisjunction(List.of()) : createBucketFilter(bucket));
         }

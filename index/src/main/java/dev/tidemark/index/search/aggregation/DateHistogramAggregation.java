@@ -70,7 +70,7 @@ final class DateHistogramAggregation extends BucketAggregation {
 
     @Override
     JsonNode createBucketFilter(ResultBucket bucket) {
-        long start = bucket.json().get("key").asLong();
+        long start = bucket.getProperty("key").asLong();
         long[] boundaries = rounding.listMonotonicBoundaries(start);
         ValueFilter filter = new ValueFilter(input);
         for (int i = 1; i < boundaries.length; i++) {

@@ -71,7 +71,7 @@ final class HistogramAggregation extends BucketAggregation {
 
     @Override
     JsonNode createBucketFilter(ResultBucket bucket) {
-        double start = bucket.json().get("key").asDouble();
+        double start = bucket.getProperty("key").asDouble();
         return new ValueFilter(input)
                 .addEqualValues(Long.MIN_VALUE, Long.MAX_VALUE, value ->
                         (int) Math.signum(countIntervals(input.type().decodeDouble(value)) * interval + offset - start))

@@ -109,7 +109,7 @@ final class TermsAggregation extends BucketAggregation {
 
     @Override
     JsonNode createBucketFilter(ResultBucket bucket) {
-        JsonNode key = bucket.json().get("key");
+        JsonNode key = bucket.getProperty("key");
         if (numericInput != null) {
             long value = numericInput.type().isFloatingPoint()
                     ? numericInput.type().encodeDouble(key.asDouble())

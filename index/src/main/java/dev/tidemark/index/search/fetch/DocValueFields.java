@@ -43,8 +43,9 @@ final class DocValueFields {
             String format = reader.findString("format");
             String pattern = reader.getString("field");
             includesId |= pattern.equals(StoredDocuments.ID_FIELD);
-            // Magento also requests _score, for which OpenSearch returns nothing.
-            List<FieldMapping> fields = pattern.equals(StoredDocuments.ID_FIELD) || pattern.equals("_score")
+            // Magento also requests _score, for which OpenSearch returns nothing unless it is a field.
+            List<FieldMapping> fields = pattern.equals(StoredDocuments.ID_FIELD)
+                            || (pattern.equals("_score") && schema.findMapping(pattern) == null)
                     ? List.of()
                     : patterns.listFields(schema, pattern, _ -> true);
             reader.rejectUnreadKeys();

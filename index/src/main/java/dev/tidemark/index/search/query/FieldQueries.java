@@ -198,19 +198,19 @@ final class FieldQueries {
             String inclusiveKey,
             String exclusiveAlias,
             String inclusiveAlias) {
-        List<String> keys = parameters.listUnreadKeys();
-        Bound bound = new Bound(parameters.findString(key), parameters.getBoolean(inclusiveKey, true));
-        for (String alias : List.of(exclusiveAlias, inclusiveAlias)) {
-            String value = parameters.findString(alias);
-            if (value != null && bound.value() != null) {
-                throw parameters.createError("has [" + alias + "] and another bound on the same side");
+        Bound bound = new Bound(null, true);
+        // As in OpenSearch, the later key wins. There it also replaces an earlier value, even with null.
+        for (String name : parameters.listUnreadKeys()) {
+            if (name.equals(inclusiveKey)) {
+                bound = new Bound(bound.value(), parameters.getBoolean(name, bound.inclusive()));
+            } else if (name.equals(key) || name.equals(exclusiveAlias) || name.equals(inclusiveAlias)) {
+                if (bound.value() != null) {
+                    throw parameters.createError("has [" + name + "] and another bound on the same side");
+                }
+                bound = new Bound(
+                        parameters.findString(name),
+                        name.equals(key) ? bound.inclusive() : name.equals(inclusiveAlias));
             }
-            // As in OpenSearch, the later key wins.
-            boolean overridden =
-                    keys.indexOf(inclusiveKey) > keys.indexOf(alias) && parameters.findNode(inclusiveKey) != null;
-            bound = value == null
-                    ? bound
-                    : new Bound(value, overridden ? bound.inclusive() : alias.equals(inclusiveAlias));
         }
         return bound;
     }
@@ -278,6 +278,10 @@ final class FieldQueries {
     }
 
     static Query createExistsQuery(FieldMapping field) {
+        // OpenSearch matches the stored values of a field that has neither an index nor doc values.
+        if (field.isDeclaredStored()) {
+            checkSearchable(field);
+        }
         Query query = field.createExistsQuery();
         return query instanceof TermQuery ? query : new DeferredRewriteQuery(query);
     }

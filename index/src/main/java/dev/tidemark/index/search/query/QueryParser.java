@@ -336,10 +336,10 @@ public final class QueryParser {
         boolean ignoreUnmapped = body.getBoolean("ignore_unmapped", false);
         String name = body.getOnlyUnreadKey("field");
         T shape = shapeParser.apply(body.getNode(name));
-        if (ignoreUnmapped && schema.findMapping(name) == null) {
+        FieldMapping field = schema.resolveField(name);
+        if (field == null && ignoreUnmapped) {
             return FieldQueries.NO_MATCH;
         }
-        FieldMapping field = schema.resolveField(name);
         if (field == null) {
             throw new IllegalArgumentException("failed to find geo_point field [" + name + "]");
         }

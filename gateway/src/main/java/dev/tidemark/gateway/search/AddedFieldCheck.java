@@ -1,0 +1,98 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.mapping.AddedFields;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.index.search.SearchDefinition;
+import dev.tidemark.index.search.SearchLimits;
+import dev.tidemark.index.search.query.QueryParser;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Refuses, with status 412, to treat a field as absent in {@code served} once another region serves a generation that has added it. */
+record AddedFieldCheck(IndexMetadata index, Generation served) {
+    static AddedFieldCheck createCheck(ReadSession session, String indexName) {
+        IndexMetadata index = session.getCatalog().getIndex(indexName);
+        return new AddedFieldCheck(index, session.getActiveGeneration(index));
+    }
+
+    /** Returns false if no search can be refused. It compiles nothing, so a transport thread may call it. */
+    boolean mayRefuseSearches() {
+        return hasNewerMappings() && served.layout().mappingsJson().contains("\"strict\"");
+    }
+
+    /**
+     * Returns the schema of {@code served}, which refuses the fields that documents may have against its {@code dynamic: strict}. It refuses
+     * no pattern, because adding a field must not stop existing searches.
+     */
+    Schema createSearchSchema() {
+        if (!mayRefuseSearches()) {
+            return Schema.of(served.layout());
+        }
+        AddedFields addedFields = compareSchemas();
+        return createRefusingSchema(
+                name -> addedFields.isForbiddenAddition(name) && CatalogEditor.isStrictWaived(index, served));
+    }
+
+    /** Compiles each part of {@code body} that can treat a field as absent. A sort, {@code collapse} and {@code suggest} cannot. */
+    void checkSearch(JsonNode body, SearchLimits limits, long nowMillis) {
+        Schema schema = createSearchSchema();
+        SearchDefinition definition = SearchDefinition.parseSearch(body, schema, limits, nowMillis);
+        QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), nowMillis);
+        parser.parseQuery(definition.query());
+        parser.parseQuery(definition.postFilter());
+        parseAggregationFilters(body, parser);
+    }
+
+    private static void parseAggregationFilters(JsonNode parent, QueryParser parser) {
+        for (JsonNode aggregation : TopHitsSearches.getChildren(parent)) {
+            parser.parseQuery(aggregation.get("filter"));
+            aggregation.at("/filters/filters").forEach(parser::parseQuery);
+            parseAggregationFilters(aggregation, parser);
+        }
+    }
+
+    /** A delete is final, so its {@code query} must miss no added value, whatever {@code dynamic} is. */
+    void checkDeletion(@Nullable JsonNode query, SearchLimits limits, long nowMillis) {
+        if (hasNewerMappings()) {
+            new QueryParser(
+                            createRefusingSchema(compareSchemas().createNameTest()),
+                            limits.maxNestingDepth(),
+                            nowMillis)
+                    .parseQuery(query);
+        }
+    }
+
+    private boolean hasNewerMappings() {
+        return served.number() != index.getTargetGeneration().number()
+                && !served.layout()
+                        .mappingsJson()
+                        .equals(index.getNewestActiveGeneration().layout().mappingsJson());
+    }
+
+    private AddedFields compareSchemas() {
+        return new AddedFields(
+                Schema.of(served.layout()),
+                Schema.of(index.getNewestActiveGeneration().layout()));
+    }
+
+    private Schema createRefusingSchema(Predicate<String> isRefused) {
+        return Schema.of(served.layout()).withNameCheck(name -> {
+            if (isRefused.test(name)) {
+                throw new ApiException(
+                        412,
+                        "stale_region_exception",
+                        "generation " + index.getNewestActiveGeneration().publicNumber() + " of index [" + index.name()
+                                + "] adds values of [" + name
+                                + "], which this region has not indexed, because it serves generation "
+                                + served.publicNumber()
+                                + "; repeat the request after its cutover, or in a region that has switched");
+            }
+        });
+    }
+}
