@@ -6,4 +6,10 @@
 
 **Cause.** Only the memory of one process holds the suspicion of a rollback. The restarted node recovers from its new witness, and opens an unmarked epoch.
 
-**Open.** The script `readpoint_unmarked_rollback` shows it, and is expected to fail.
+**Fix.** That recovery also raises the node's term to the wall clock, which its witness keeps. Any node that finds such a term above the end of the best log, with all members answering, takes up the suspicion.
+
+**Tests.** `LogRecoveryTest.suspectsARollbackAgainAfterARestartBeforeTheFirstElection`; the script `readpoint_unmarked_rollback`.
+
+**Cost.** None known.
+
+**Lead.** By reading, the mark is still lost if that leader restarts after Raft's first entry of its term but before its epoch, and wins again.
