@@ -97,7 +97,9 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 new LeaderStallDetector(context.settings().get(ConsensusSettings.ELECTION_TIMEOUT));
         log.monitorLoop.schedulePeriodically(
                 MONITOR_INTERVAL,
-                () -> log.supervisor.findMember().ifPresent(member -> member.maybeAbandonTerm(stallDetector)));
+                () -> log.supervisor
+                        .findMember()
+                        .ifPresent(member -> member.maybeAbandonTerm(stallDetector, log.stateStalled)));
         log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, log::maybeAppendBarrier);
         Duration stateTimeout =
                 context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(STATE_TIMEOUT_FACTOR);

@@ -251,7 +251,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
      * Stops leading, and sending heartbeats, if {@code detector} finds a stall. The followers then elect another leader even
      * if this one cannot transfer its leadership. It uses neither the disk nor a lock that is held during a disk operation.
      */
-    void maybeAbandonTerm(LeaderStallDetector detector) {
+    void maybeAbandonTerm(LeaderStallDetector detector, boolean stateStalled) {
         long term = getTerm();
         Duration electionTimeout = context.settings().get(ConsensusSettings.ELECTION_TIMEOUT);
         LeaderStallDetector.Progress progress = null;
@@ -279,6 +279,13 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         // Raft has threads and connections of its own, so it continues while no write can reach this node.
         if (progress != null && progress.memberCount() > 1 && context.endpoint().isBlocked()) {
             stall = Optional.of("a thread of its transport is blocked");
+        }
+        // A blocked apply keeps the driver from starting the term, so that nothing would hand it over.
+        if (progress != null
+                && stateStalled
+                && driver.getLastLedTerm() != term
+                && 2 * progress.matchIndexes().size() > progress.memberCount()) {
+            stall = Optional.of("a read or write of its store hangs");
         }
         stall.ifPresent(reason -> {
             // Its log is the longest, so it could win the next election.

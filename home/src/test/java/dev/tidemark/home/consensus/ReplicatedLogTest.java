@@ -203,6 +203,28 @@ class ReplicatedLogTest {
         }
     }
 
+    @Test
+    void abandonsAtOnceATermThatItsStalledStateCannotStart(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            String follower = cluster.listFollowers().getFirst();
+            RatisMember member = cluster.findMember(follower).orElseThrow();
+            synchronized (RatisShutdown.readField(member, "driver")) {
+                await().until(() -> {
+                    cluster.findMember(cluster.awaitLeader().name())
+                            .orElseThrow()
+                            .resignLeadership(List.of(follower))
+                            .join();
+                    boolean wasAbandoned = member.isTermAbandoned();
+                    member.maybeAbandonTerm(new LeaderStallDetector(Duration.ofHours(1)), true);
+                    return !wasAbandoned && member.isTermAbandoned();
+                });
+                cluster.writeValues(1, 8);
+            }
+            cluster.assertConverged();
+        }
+    }
+
     /** Ratis alone waits 3 s for each of the two connections to the follower. */
     @Test
     void closesItsServerWithoutWaitingForStalledConnections(@TempDir Path directory) throws IOException {
