@@ -26,4 +26,7 @@ public interface HomeClient {
 
     /** Sets the relays through which home is reached while the leader is not responsive directly, nearest first. */
     void setRouteToHome(List<String> via);
+
+    /** Makes calls wait for a log node again. After a cut, this node's connections may reopen later than the relays'. */
+    default void restartRouteTimeout() {}
 }

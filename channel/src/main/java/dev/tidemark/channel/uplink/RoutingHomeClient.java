@@ -66,6 +66,11 @@ public final class RoutingHomeClient implements HomeClient {
         routeToHome = List.copyOf(via);
     }
 
+    @Override
+    public void restartRouteTimeout() {
+        unreachableSinceNanos = null;
+    }
+
     /** Returns the presumed leader or the next responsive log node, or null if there is no way to any. */
     private @Nullable Address selectTarget() {
         List<String> logNodes = context.getTopology().listLogNodes();

@@ -26,6 +26,7 @@ public final class RegionReadExecutor implements RegionReader {
     private final ReadMetrics metrics;
     private final IndexNodeReachability reachability;
     private final RegionStatusPoller statusPoller;
+    private boolean regionFed;
 
     private RegionReadExecutor(RoleContext context, HomeClient home, Executor dispatcher) {
         this.context = context;
@@ -44,6 +45,11 @@ public final class RegionReadExecutor implements RegionReader {
             reachability.observeStatus(status);
             router.updateStatus(status);
             home.setRouteToHome(status.link().routeToHome());
+            boolean fed = status.link().parentRegion() != null;
+            if (fed && !regionFed) {
+                home.restartRouteTimeout();
+            }
+            regionFed = fed;
             catalogs.fetchCatalog(status.point().catalogSeqNo());
         });
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
+import dev.tidemark.home.api.GetCatalogRequest;
 import dev.tidemark.home.api.WriteOperation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -253,6 +255,28 @@ class ReadAvailabilityTest {
 
         assertThat(lastStatus.lagMs()).isGreaterThan(30_000);
         assertThat(disks.relayLog.listFiles()).doesNotContainAnyElementsOf(earlierFiles);
+    }
+
+    @Test
+    void holdsARequestToHomeForAGatewayThatReconnectsAfterItsRelays() {
+        startCluster(1, Map.of());
+        BiPredicate<String, String> crossesWan =
+                (from, to) -> from.startsWith(SizedRegion.NAME) != to.startsWith(SizedRegion.NAME);
+        cluster.getNetwork().setPartition(crossesWan);
+        runForSeconds(2);
+        CompletableFuture<?> refused = getGateway().callHome(new GetCatalogRequest());
+        runForSeconds(5);
+        assertThat(refused).isCompletedExceptionally();
+
+        cluster.getNetwork().setPartition(crossesWan.and((from, to) -> (from + to).contains("gateway")));
+        assertBecomesFresh(Workload.MAIN_INDEX);
+        // The gateway's health comes from a status that it polls.
+        runForSeconds(1);
+        CompletableFuture<?> held = getGateway().callHome(new GetCatalogRequest());
+        assertThat(held).isNotDone();
+        cluster.getNetwork().setPartition((_, _) -> false);
+
+        assertThat(cluster.awaitResult(held)).isPresent();
     }
 
     private void startCluster(int copyCount, Map<String, String> settings) {
