@@ -20,6 +20,9 @@ serves (`AddedFieldCheck`). The catalog precedes the writes in the log, so a reg
 **Cost:** Availability: those requests fail until the region has switched, also for a program that named the field before it existed. Meanwhile the
 gateways of that region compile each search of a strict index once more, on a worker thread (not measured). A gateway of 0.2.0 answers as before.
 
+**A gap in the first version,** which another model tester found: it asked whether home still waives `strict`. A later rebuild that hides a field ends
+that (bug 223), but the documents remain. The script `rebuild_hidden_field_ends_added_field_check` shows it.
+
 **Rejected:**
 - Refusing searches as widely as deletes. Adding a field would stop every `multi_match` without `fields` in four regions, although a rebuild
   must cause no downtime. Such a search, and one under `dynamic: false`, still gets the old generation's answer, labelled as such.

@@ -36,7 +36,7 @@ record AddedFieldCheck(IndexMetadata index, Generation served) {
         }
         AddedFields addedFields = compareSchemas();
         return createRefusingSchema(
-                name -> addedFields.isForbiddenAddition(name) && CatalogEditor.isStrictWaived(index, served));
+                name -> addedFields.isForbiddenAddition(name) && CatalogEditor.mayViolateStrict(index, served));
     }
 
     /** Compiles each part of {@code body} that can treat a field as absent. A sort, {@code collapse} and {@code suggest} cannot. */

@@ -126,6 +126,15 @@ class AddedFieldTest {
     }
 
     @Test
+    void stillRefusesASearchOnceALaterMappingHidesAField() throws IOException {
+        startRegion("strict", 1, false);
+        index.fixture.beginRebuild(
+                NEWER_DEFINITION.replace("'DYNAMIC'", "'strict', '_source': {'excludes': ['pickup']}"), 2, false);
+
+        assertStatus("_search", negateQuery(STATUS_QUERY), 412);
+    }
+
+    @Test
     void answersBeforeAnyRegionHasSwitched() throws IOException {
         startRegion("strict", 1, false);
         assertStatus("_search", negateQuery(STATUS_QUERY), 200);

@@ -192,7 +192,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 0,
                 Map.of());
         IndexMetadata rebuilding = index.withGenerations(
-                List.of(index.getTargetGeneration(), target), Map.of("eu", 1, "us", otherRegionGeneration), rebuild);
+                List.of(index.generations().getFirst(), target), Map.of("eu", 1, "us", otherRegionGeneration), rebuild);
         catalog = new Catalog(3, History.EMPTY, previous.topology(), List.of(rebuilding), Settings.DEFAULTS);
     }
 

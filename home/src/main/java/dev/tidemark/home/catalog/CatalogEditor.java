@@ -395,11 +395,16 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
      * A generation that would return a field which the newest one hides stays strict.
      */
     public static boolean isStrictWaived(IndexMetadata index, Generation generation) {
-        if (generation.publicNumber() >= index.getNewestActiveGeneration().publicNumber()
-                || index.isRollbackGeneration(generation.number())
-                || !MappingChanges.listExposedPatterns(
+        return mayViolateStrict(index, generation)
+                && MappingChanges.listExposedPatterns(
                                 Schema.of(index.getNewestActiveGeneration().layout()), Schema.of(generation.layout()))
-                        .isEmpty()) {
+                        .isEmpty();
+    }
+
+    /** Returns whether documents may violate {@code dynamic: strict} of {@code generation}. They remain if a later rebuild ends the waiver. */
+    public static boolean mayViolateStrict(IndexMetadata index, Generation generation) {
+        if (generation.publicNumber() >= index.getNewestActiveGeneration().publicNumber()
+                || index.isRollbackGeneration(generation.number())) {
             return false;
         }
         Rebuild rebuild = index.rebuild();
