@@ -1,7 +1,7 @@
 # Bugs
 
 Every bug found in 0.2.0 (`67681933`) or since, by independent model testers or in the project's own records. A number links to the
-bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` only if all of it is. The number 160 is unused.
+bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` only if all of it is. The number 160 is unused, and 252 is 251.
 
 - **Class:** *loss* of confirmed data, *wrong* answer, *leak*, *crash*, *stall*, or another broken *promise*.
 - **Scripts** are in [`rig/scripts/repro`](../../docs/reproductions.md). Their runner reads these tables, and expects the scripts of an `open` bug to fail,
@@ -40,7 +40,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [23](023-export-from-restored-region.md) | fixed | loss | `export` succeeds with 0 of 100 rows from a region that follows the restored home. | `operator_export_from_restored_region` |
 | [24](024-export-fails-on-saved-documents.md) | fixed | loss | One truncated emoji, or 100 large documents, fail the whole export. Number literals change. | `operator_export_fails_on_saved_documents` |
 | [25](025-reseed-promotes-canary.md) | fixed | wrong | A re-seed gives a canary's layout to every region, with no rollback. | `operator_reseed_promotes_canary` |
-| [26](026-export-tombstones-and-late-load.md) | open | wrong | `export` omitted tombstones, a late load outranked newer writes, and a region followed a restored history, or met `min_watermark` with a lost one. Remaining: the last, if the lost history is ahead of the wall clock. | `operator_min_watermark_met_by_lost_history --ahead-of-clock`; fixed part: `operator_min_watermark_met_by_lost_history` `operator_min_watermark_after_rollback` `readpoint_region_follows_restored_history` `operator_export_lacks_expired_tombstone` `operator_export_tombstones_and_late_load` |
+| [26](026-export-tombstones-and-late-load.md) | fixed | wrong | `export` omitted tombstones, a late load outranked newer writes, and a region followed a restored history, or met `min_watermark` with a lost one. | `operator_min_watermark_met_by_lost_history` `operator_min_watermark_met_by_lost_history --ahead-of-clock` `operator_min_watermark_met_by_lost_history --restore` `operator_min_watermark_after_rollback` `readpoint_region_follows_restored_history` `operator_export_lacks_expired_tombstone` `operator_export_tombstones_and_late_load` |
 | [27](027-load-wrong-delimiter.md) | fixed | wrong | A valid CSV is split at the wrong character, and two stray quotes join the rows between them. | `clients_load_wrong_delimiter` `clients_load_guesses_ambiguous_table` |
 | [28](028-load-late-bulk.md) | fixed | loss | A bulk that `load` has repeated arrives late, and turns `sold` back to `available`. | `clients_load_late_bulk_overwrites` |
 | [29](029-elasticdump-drops-batches.md) | fixed | loss | The documented elasticdump copy drops thousands of documents after a link cut. | `clients_elasticdump_outage_drops_documents` † |
@@ -64,7 +64,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [42](042-point-in-time-deadlocks-node.md) | fixed | stall | A point in time that expires after a cutover deadlocks the node; the region stood for 315 s. | `partition_point_in_time_deadlocks_node` † |
 | [43](043-dropped-replies.md) | fixed | stall | After a burst of large reads, half get no response: the transport drops replies, and the gateway ignores `timeout`. | `clients_large_reads_hang` |
 | [44](044-bulk-errors-exhaust-heap.md) | fixed | crash | One bulk of 3 MB with failing items exhausts the gateway's heap. | `clients_bulk_errors_exhaust_heap` |
-| [45](045-heap-overcommit.md) | open | crash | Large bulks and pages during a rebuild exhaust a heap of 1 GB. Remaining: the pools of all roles exceed a heap under 3 GB (`HeapBudgetTest`). | none; fixed part: `stress_known_s7_heap_overcommit` |
+| [45](045-heap-overcommit.md) | fixed | crash | Large bulks and pages during a rebuild exhaust a heap of 1 GB, which the pools of all roles exceed. | `stress_known_s7_heap_overcommit` |
 | [46](046-msearch-exhausts-heap.md) | fixed | crash | Four `_msearch` requests of 4.6 kB exhaust it too. | `stress_msearch_exhausts_heap` |
 | [47](047-one-search-exhausts-heap.md) | fixed | crash | One search ends two of three nodes, in three ways. | `stress_one_search_exhausts_heap` |
 | [48](048-nested-minimum-should-match.md) | fixed | stall | Nested `minimum_should_match` costs 3^depth; eight searches stop the region's reads. | `stress_nested_minimum_should_match` |
@@ -106,16 +106,16 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | --- | --- | --- | --- | --- |
 | [73](073-read-point-passes-a-restarting-shard.md) | fixed | stall | A restart or a 2 s pause during a catch-up, or one relay's partial view, leaves an index at 503 with every node up. | `history_read_point_skips_backfilling_index` `region_restart_abandons_old_point` `partition_one_relay_advances_past_replicas` |
 | [74](074-one-current-relay.md) | fixed | stall | With only one current relay, every read gets 503. This failed fault runs 11 and 12. | `history_known01_one_current_relay` |
-| [75](075-slow-second-copy.md) | open | stall | After the loss of the current copy, a slow one answers nothing. Remaining: a copy slower than `write.min_rate`, or under half of the write rate and over a minute behind. | `history_known15_slow_second_copy`; fixed part: `history_known15_slow_second_copy --low-min-rate` |
+| [75](075-slow-second-copy.md) | open | stall | After the loss of the current copy, a slow one answers nothing. Remaining: a copy slower than `write.min_rate` (shown impossible), or, by choice, one under half of the write rate and over a minute behind. | `history_known15_slow_second_copy`; fixed part: `history_known15_slow_second_copy --low-min-rate` |
 | [76](076-relay-restart-during-catch-up.md) | fixed | stall | Two of three nodes restart during a catch-up, and the region answers nothing. | `history_relay_restart_during_catch_up_stops_reads` |
 | [77](077-full-disks-stop-reads.md) | open | stall | Copies on full disks answer 503, although their last state is intact. Remaining, and shown impossible (move to the limits): while another index advances. | `history_known11_full_disks_stop_reads --other-index`; fixed part: `history_known11_full_disks_stop_reads` |
 | [78](078-flow-control-turned-off.md) | fixed | promise | Creating an index, or a change of leader, turns flow control off: 20 s of lag. | `history_new_index_disables_flow_control` `history_leader_change_disables_flow_control` |
 | [79](079-shards-starve-relay-peers.md) | fixed | stall | Shards move to the only current relay and starve its peers. This failed fault runs 1, 11 and 12. | `history_known02_shards_starve_relay_peers` † |
 | [80](080-region-follows-minority-log-node.md) | fixed | stall | A region stands while its source relay reaches only a minority log node. | `partition_region_follows_minority_log_node` |
-| [81](081-large-frame-stalls-slow-link.md) | open | stall | A bulk of 3 MB stops replication over a slow link. Remaining: a dip below the write rate on a link with a short queue costs up to 4.8 s of lag where 2 s is explained (`SlowLinkTest`). | none; fixed part: `region_large_frame_stalls_slow_link` |
-| [82](082-burst-after-gateway-pause.md) | open | promise | The burst after a gateway's pause takes 3.4 to 3.9 s. Remaining: with a smaller first window the script gave 1.9 s, but 3.6 s on later code; not diagnosed. | `history_known08_burst_after_gateway_pause` † |
-| [83](083-two-wan-copies.md) | open | promise | Two relays pull the WAN copy after a leader's death. Remaining: run 12's 3.7 to 4.0 s are not diagnosed, and no test shows them. | none; fixed part: `region_two_wan_copies_after_leader_death` † |
-| [84](084-slow-region-holds-nobody-back.md) | open | promise | A slow region exceeds 3 s; writers are now held back. Remaining: a sudden large loss of CPU time or bandwidth, a replica's first long step, and a region near or below `write.min_rate`. | `region_impaired_link_exceeds_lag` `region_slow_nodes_exceed_lag` † |
+| [81](081-large-frame-stalls-slow-link.md) | open | stall | A bulk of 3 MB stops replication over a slow link. Remaining: without flow control, a dip below the write rate on a link with a short queue costs up to 4.1 s of lag where 2 s is explained (`SlowLinkTest`). | none; fixed part: `region_large_frame_stalls_slow_link` `flow_link_dip_on_short_queue` |
+| [82](082-burst-after-gateway-pause.md) | fixed | promise | The burst after a gateway's pause takes 3.4 to 3.9 s. | `history_known08_burst_after_gateway_pause` † |
+| [83](083-two-wan-copies.md) | fixed | promise | Two relays pull the WAN copy after a leader's death. Bug 82 suffices to explain two of run 12's three lags of 3.7 to 4.0 s; the third has no record. | `region_two_wan_copies_after_leader_death` † |
+| [84](084-slow-region-holds-nobody-back.md) | open | promise | A slow region exceeds 3 s; writers are now held back. Remaining: a sudden fall to about a quarter of the write rate or less, and a region below `write.min_rate`. | `region_impaired_link_exceeds_lag` `region_slow_nodes_exceed_lag` †; fixed part: `region_slow_nodes_exceed_lag --half-load` † |
 | [85](085-hung-disk-stalls-catch-up.md) | fixed | stall | One hung disk stops the whole region's catch-up. | `region_hung_disk_stalls_catch_up` |
 | [86](086-index-node-without-inbound-connections.md) | fixed | stall | An index node that accepts no connections stalls rebuilds and other indexes. | `partition_index_node_without_inbound_connections` |
 | [87](087-rebuild-starves-under-searches.md) | fixed | stall | A rebuild does not end under a lasting search load. | `rebuild_starves_under_searches` |
@@ -178,7 +178,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [138](138-hung-leader-with-lagging-follower.md) | fixed | stall | A leader whose disk hangs keeps leading while a follower catches up. | `logdelay_hung_leader_with_lagging_follower` |
 | [139](139-unreadable-state-file-blocks-start.md) | fixed | crash | A bad sector in a small, rebuildable file ends the node at every start. | `raftsync_unreadable_state_file_blocks_start` |
 | [140](140-snapshot-before-reboot-defeats-witness.md) | fixed | loss | Disk snapshots from before the last reboot defeat valid witnesses. | `homelog_snapshot_before_reboot_defeats_witness` |
-| [141](141-bounded-analysis-still-stalls.md) | open | stall | Analysis within the step limit stalls a region, dry runs and searches. Remaining: such documents occupy replicas for seconds. | `stress_accepted_documents_delay_replicas`; fixed part: `stress_analysis_within_step_limit` `stress_normalizer_ignores_timeout` |
+| [141](141-bounded-analysis-still-stalls.md) | fixed | stall | Analysis within the step limit stalls a region, dry runs and searches. | `stress_accepted_documents_delay_replicas` `stress_accepted_documents_delay_replicas --stemmers` `stress_accepted_documents_delay_replicas --trigrams` † `stress_analysis_within_step_limit` `stress_normalizer_ignores_timeout` |
 | [142](142-excluded-point-drops-highlights.md) | fixed | wrong | Caused by the fix of 114: excluding a `geo_point`'s coordinates drops every highlight. | `search_excluded_point_drops_highlights` |
 | [143](143-load-discards-recovered-writes.md) | fixed | loss | Caused by the fix of 22: loading an export undoes writes that the restored home confirmed. | `operator_load_discards_recovered_writes` `operator_load_races_with_writer` |
 | [144](144-load-misses-lost-cutover.md) | fixed | wrong | A cutover or rollback after the backup is lost, and `load` exits with 0. | `operator_load_misses_lost_cutover` |
@@ -202,11 +202,11 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [163](163-busy-workers-delay-revocation.md) | fixed | leak | Heavy reads delay the revocation of a key by over 20 s. | `security_busy_workers_delay_revocation` |
 | [164](164-load-alters-codes-and-ids.md) | fixed | wrong | `load` changes codes and time slots, and takes wrong ids. | `clients_load_alters_codes_and_ids` |
 | [165](165-missing-and-max-docs.md) | fixed | wrong | A URL's `max_docs` replaces a lower one in the body. A date sort misreads a quoted `missing`. | `search_missing_and_max_docs_differ` |
-| [166](166-load-refuses-moved-alias.md) | open | wrong | Caused by the fix of 143: `load` leaves an alias behind if its old index was loaded first. Remaining: after a change of leader between the loads; it exits with 1 and says so. | `operator_load_refuses_moved_alias --leader-change`; fixed part: `operator_load_refuses_moved_alias` |
+| [166](166-load-refuses-moved-alias.md) | fixed | wrong | Caused by the fix of 143: `load` leaves an alias behind if its old index was loaded first. | `operator_load_refuses_moved_alias` `operator_load_refuses_moved_alias --leader-change` |
 | [167](167-load-rejects-relisted-id.md) | fixed | loss | `load` rejects a document that was relisted while `allow_recreate` was briefly on. | `operator_load_rejects_relisted_id` |
 | [168](168-relay-index-node-without-inbound-connections.md) | fixed | stall | An index node that is also a relay, and accepts no connections, stalls rebuilds and other indexes. | `partition_relay_index_node_without_inbound_connections` |
 | [169](169-rollback-misses-cut-off-canary.md) | fixed | promise | A cut-off canary keeps a rolled-back layout while a later manual rebuild waits. | `rebuild_rollback_misses_cut_off_canary` `rebuild_canary_keeps_rolled_back_layout` |
-| [170](170-repeated-load-undoes-changes.md) | open | wrong | Repeating an export's load undoes later changes of aliases and settings. Remaining: with an export that has no rows, a change back to the earlier value. | `operator_load_after_later_changes --no-rows`; fixed part: `operator_load_after_later_changes` |
+| [170](170-repeated-load-undoes-changes.md) | fixed | wrong | The load of an export undoes later changes of aliases and settings. | `operator_load_after_later_changes` `operator_load_after_later_changes --no-rows` `operator_load_undoes_reverted_changes` |
 | [171](171-node-starts-with-other-roles.md) | fixed | promise | A node starts with other roles than the cluster knows. | `operator_changed_node_entry` |
 | [172](172-load-keeps-reverted-definition.md) | fixed | wrong | With an older backup, `load` omits lost changes of aliases and settings. | `operator_load_keeps_reverted_definition` |
 | [173](173-restore-refuses-changed-weight.md) | fixed | promise | `restore` refuses a node whose weight has changed. | `operator_changed_node_entry` |
@@ -227,7 +227,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [188](188-reads-outlast-timeout.md) | fixed | promise | A read's timeout omits its wait for a gateway worker, and slow lookups delay bulks. | `stress_lookups_outlast_timeout` |
 | [189](189-hung-store-read-keeps-leader.md) | fixed | stall | A leader whose store reads hang keeps leading. | `logdelay_leader_hangs_in_store_read --store-only` |
 | [190](190-slow-admission-blocks-membership.md) | fixed | stall | A slow joining log node is admitted too early, and blocks other membership changes. | `partition_slow_raft_link --joining` |
-| [191](191-slow-link-resets-catch-up.md) | open | stall | A follower behind a Raft link of 40 kB/s never catches up. | `partition_slow_raft_link` |
+| [191](191-slow-link-resets-catch-up.md) | fixed | stall | A follower behind a very slow Raft link never catches up. | `partition_slow_raft_link` |
 | [192](192-unreadable-headers-delay-start.md) | fixed | stall | Each unreadable segment header delays a start by another 30 s. | `raftsync_unreadable_headers_delay_start` |
 | [193](193-failed-unlink-leaks-raft-server.md) | fixed | stall | Caused by the fix of 108: after one failed deletion, a log node never rejoins. | `logfaults_failed_unlink_leaks_server` |
 | [194](194-dead-relays-after-survivor-restart.md) | fixed | stall | Caused by the fix of 6: two dead relays cannot be replaced once the third has restarted. | `readpoint_dead_relays_after_survivor_restart` |
@@ -237,7 +237,63 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [198](198-pattern-error-quotes-hidden-keys.md) | fixed | leak | Caused by the fix of 161: the 400 for a field pattern reveals the keys of a hidden object. | `security_pattern_error_quotes_hidden_keys` |
 | [199](199-half-hour-bucket.md) | fixed | wrong | `calendar_interval: hour` has an extra bucket in `Australia/Lord_Howe`. | none |
 | [200](200-delete-by-query-reserves-no-memory.md) | fixed | promise | The pages of `_delete_by_query` reserve no gateway memory. | none |
-| [201](201-emptied-log-node-never-rejoins.md) | open | stall | An emptied log node does not rejoin under 5,000 writes/s. Seen once, in `five_region_campaign.py`. | none |
+| [201](201-emptied-log-node-never-rejoins.md) | fixed | stall | An emptied log node never rejoins if the leader's appender for it fails once. | `logfaults_failed_appender_strands_member` |
+| [202](202-composed-search-exhausts-heap.md) | fixed | crash | One search with `top_hits` or `inner_hits`, or one scroll id, exhausts a gateway's heap. | `stress_composed_search_exhausts_heap` |
+| [203](203-restore-and-reseed-below-clock-jump.md) | fixed | wrong | Caused by the fix of 26: a restore and a re-seed stay below a lost history that had jumped to the clock. | `core_restore_lowers_seq_no` `core_reseed_below_served_position` `operator_move_home_lowers_watermark` |
+| [204](204-failed-node-defers-rebuild.md) | fixed | stall | A node whose serving replica cannot recover delays a rebuild by a minute. | `rebuild_waits_for_failed_node` |
+| [205](205-deletion-moves-point-without-reports.md) | fixed | stall | Caused by the fix of 184: a deletion moves the read point before any replica has reported. Shown only in the simulation. | none |
+| [206](206-migration-replays-refused-writes.md) | fixed | wrong | The migration's replay revives a deleted listing, and saves updates that OpenSearch refused. | `clients_migration_replays_refused_writes` |
+| [207](207-migration-copies-into-used-index.md) | fixed | wrong | The migration's way back keeps deleted listings, and a repeated copy fails for ever. | `clients_migration_copy_into_used_index` |
+| [208](208-region-follows-rolled-back-home.md) | fixed | wrong | A lagging and an emptied relay follow a rolled-back home while the third is down. | `readpoint_region_follows_restored_history --rollback` |
+| [209](209-old-node-joins-late.md) | fixed | wrong | An empty node of 0.2.0 indexes a generation of version 3 by version 2. | `upgrade_old_node_joins_late` |
+| [210](210-second-restore-takes-lost-topology.md) | fixed | stall | The second restore of a backup takes the lost topology, and elects no leader. | `operator_second_restore_takes_lost_topology` `operator_gateway_added_after_backup` |
+| [211](211-load-reads-hour-range-as-offset.md) | fixed | wrong | `load` reads the time slot `09:00 -11` as an instant. | `clients_load_reads_hour_range_as_offset` |
+| [212](212-rollback-exposes-hidden-fields.md) | fixed | leak | The rollback of a rebuild that added `_source.excludes` exposes the fields unconfirmed. | `security_rollback_exposes_hidden_fields` `security_rollback_exposes_hidden_fields --region` |
+| [213](213-revoked-key-running-bulk.md) | fixed | leak | A bulk saves 56,000 documents after its key's revocation. | `security_revoked_key_running_bulk` |
+| [214](214-top-hits-fractional-missing.md) | fixed | wrong | With a fractional `missing` on an integer field, `top_hits` has other documents than its bucket. | `search_top_hits_fractional_missing` |
+| [215](215-html-strip-drops-text.md) | fixed | wrong | `html_strip` drops all text after a tag such as `<styled-text>`. | `search_html_strip_drops_text` |
+| [216](216-nested-ignores-strict.md) | fixed | promise | A `nested` field accepts scalars, and ignores `strict`. | `search_nested_ignores_strict` |
+| [217](217-source-with-byte-order-mark.md) | fixed | promise | A source with a byte-order mark gets 400. | `clients_source_with_byte_order_mark` |
+| [218](218-oversized-names-and-settings.md) | fixed | stall | A field name or a setting of megabytes blocks a thread. A deeply nested `_meta` breaks `GET /_mapping`. | `stress_oversized_names_and_settings` |
+| [219](219-single-write-behind-expensive-document.md) | fixed | promise | A single write waits 2.6 s for another client's expensive document. | `stress_request_delays_single_writes document` † |
+| [220](220-large-response-blocks-transport.md) | fixed | promise | Large aggregation results block a transport thread, and delay writes by 0.9 s. | `stress_request_delays_single_writes aggregations` † |
+| [221](221-counters-absent.md) | fixed | promise | Four documented counters are absent until their first increment. | `operator_counters_absent` |
+| [222](222-definition-parsing-ends-leaders.md) | fixed | crash | One index definition exhausts the heaps of two log nodes. | `stress_definition_parsing_ends_leaders` |
+| [223](223-new-hidden-field-in-lagging-region.md) | fixed | leak | Caused by the fix of 103: a region that has not switched returns a new hidden field. | `security_new_hidden_field_leaks_in_lagging_region` |
+| [224](224-hung-store-write-keeps-leader.md) | fixed | stall | A leader whose store writes hang keeps leading, and health stays green. | `logdelay_leader_hangs_in_store_write` |
+| [225](225-stalled-point-fills-relay-disks.md) | fixed | stall | During a long catch-up the relays fill their disks, and the region never resumes. | `readpoint_stalled_point_fills_relay_disks` |
+| [226](226-replica-abandoned-on-empty-disk.md) | fixed | stall | Caused by the fix of 88: after two short peaks of disk usage, a replica stays abandoned. | `rebuild_abandoned_on_empty_disk` |
+| [227](227-load-omits-settings-of-rebuild.md) | fixed | wrong | With a backup from during a rebuild, `load` omits that rebuild's settings. | `operator_load_omits_settings_of_rebuild` |
+| [228](228-filter-path-and-explain-outlast-timeout.md) | fixed | stall | `filter_path` and `_explain` outlast their timeout and their client, and bulks fail meanwhile. | `stress_requests_outlast_timeout` `stress_filter_path_outlasts_timeout` |
+| [229](229-search-parsing-exhausts-heap.md) | fixed | crash | Parsing one search exhausts a gateway's heap. | `stress_search_parsing_exhausts_heap` |
+| [230](230-delete-by-query-ignores-new-field.md) | fixed | loss | Caused by the fix of 103: in a region that has not switched, `_delete_by_query` takes an acknowledged new field for absent. | `rebuild_delete_by_query_ignores_new_field` `rebuild_hidden_field_ends_added_field_check` |
+| [231](231-unindexed-field-taken-for-absent.md) | fixed | loss | `ignore_unmapped`, and `exists` on a stored or nested field, take an unindexed field for absent. | `search_geo_query_ignores_unmapped_field` `search_rare_names_and_parameters_differ stored_field include_in_root` |
+| [232](232-later-rebuild-loses-rollback.md) | fixed | promise | A rebuild that starts during a cut loses a canary's rollback. | `rebuild_later_rebuild_loses_rollback` `rebuild_later_rebuild_loses_rollback --failed` `rebuild_later_rebuild_loses_rollback --automatic` |
+| [233](233-no-relay-shown-as-taking-over.md) | fixed | promise | With two dead relays and a lagging survivor, `cluster nodes` names no relay as taking over. | `operator_dead_relays_with_lagging_survivor` |
+| [234](234-restarted-leader-lacks-receipt.md) | fixed | promise | A write fails at a change of leader if the next leader has restarted since it was sent. | `logfaults_restarted_leader_lacks_receipt` `logfaults_restarted_leader_lacks_receipt --wipe` |
+| [235](235-slow-raft-close-stops-writes.md) | fixed | stall | Reopening the log takes 6 s longer while a Raft port is cut. | `partition_raft_close_stops_writes` |
+| [236](236-blocked-sequencer-keeps-leader.md) | fixed | stall | A leader whose sequencer thread is blocked keeps leading. | `partition_blocked_transport_thread --thread=home-sequencer` |
+| [237](237-slow-route-loses-leader.md) | fixed | stall | On a route home that is slower than 2 s, a gateway forgets the leader every second. | `history_slow_route_loses_leader` |
+| [238](238-stuck-relay-hides-route-home.md) | fixed | stall | In a region that is fed through another, one stuck relay makes a gateway refuse all writes. | `partition_stuck_relay_hides_route_home` |
+| [239](239-export-from-region-with-shorter-log.md) | fixed | loss | An export omits writes that another region with the same watermark holds. | `operator_export_from_region_with_shorter_log` † |
+| [240](240-blocked-apply-keeps-writes.md) | fixed | stall | A former leader whose apply is blocked keeps writes until they fail. | `logdelay_blocked_apply_keeps_writes` |
+| [241](241-jump-inflates-capacity.md) | fixed | promise | Caused by the fix of 26: after a region has replayed a jump of positions, no burst to it is bounded. | `flow_jump_inflates_region_capacity` † |
+| [242](242-rebuild-drops-values-unconfirmed.md) | fixed | wrong | A rebuild empties a field without confirmation, by `ignore_above`, `null_value` or `ignore_malformed`. | `rebuild_drops_values_unconfirmed` |
+| [243](243-null-bound-of-range.md) | fixed | wrong | A null bound beside another bound of a `range` query differs from OpenSearch. | `search_rare_names_and_parameters_differ null_bound` |
+| [244](244-collapse-by-field-named-score.md) | fixed | wrong | `collapse` by a field named `_score` returns one group. | `search_rare_names_and_parameters_differ score_field` |
+| [245](245-sub-aggregation-named-key.md) | fixed | promise | A sub-aggregation named `key` or `doc_count` beside `top_hits` gets 500. | `search_rare_names_and_parameters_differ bucket_key` |
+| [246](246-wiped-copy-stalls-other-indexes.md) | fixed | stall | An only copy that loses its disk during a cut stops every other index for its whole replay. | `readpoint_wiped_copy_stalls_other_indexes` |
+| [247](247-local-rebuild-ignores-moved-copy.md) | fixed | promise | A local rebuild reads from home although a moved only copy still serves. | `rebuild_ignores_moved_copy` |
+| [248](248-exact-shard-fills-relay-disks.md) | fixed | stall | With a second index, a long catch-up still fills the relays' disks, and never ends. | `readpoint_exact_shard_fills_relay_disks` |
+| [249](249-export-misses-late-definition.md) | fixed | wrong | `export` omits the changes of definitions beyond a stalled read point. | `operator_export_misses_late_definition` † |
+| [250](250-rollback-loses-added-region.md) | fixed | wrong | A region that a rolled-back home does not know meets `min_watermark` with the lost history. | `operator_min_watermark_after_rollback --added-region` |
+| [251](251-home-reboot-blocks-region.md) | fixed | stall | Caused by the fix of 208: after a reboot of home, one dead relay stops a region's reads. | `readpoint_dead_relay_after_home_power_loss` `readpoint_home_reboot_blocks_region` `readpoint_home_reboot_blocks_region --expired` |
+| [253](253-load-reverts-canary-settings.md) | fixed | wrong | The export of a region that has not switched makes `load` revert a canary's settings. | `operator_load_reverts_canary_settings` |
+| [254](254-unmarked-rollback.md) | fixed | wrong | As 208, if the rolled-back home's first leader restarts before its election. | `readpoint_unmarked_rollback` |
+| [255](255-hung-follower-becomes-leader.md) | fixed | stall | A leader hands over to a follower whose store hangs. | `logdelay_hung_follower_becomes_leader` |
+| [256](256-delete-by-query-ignores-widened-field.md) | fixed | loss | A gap in the fix of 230: `_delete_by_query` misses values that the newer generation adds to an existing field. | `rebuild_delete_by_query_ignores_widened_field` |
+| [257](257-evicted-receipt-fails-write.md) | open | promise | A write fails at a change of leader once 32 MiB of later receipts have displaced its own. | `logfaults_restarted_leader_lacks_receipt --evicted` |
+| [258](258-green-gateway-refuses-writes.md) | fixed | promise | Just after a cut, a green gateway refuses writes. | `region_write_refused_after_heal` † |
 
 ## Limits for which no fix is known
 
@@ -250,6 +306,10 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | Every copy of a shard has a full disk while another index advances: 503 (77). | A region has one watermark, its answers are exact, and the other index must stay within 3 s. | |
 | The leader of three log nodes fails while a follower catches up: writes wait (67). | A majority must have the log before it saves more. | |
 | In a document of 0.1.0 with over 16,000,000 tokens, the oversized fields are unsearchable on every replica (17). | Indexing them could exhaust the heap. | |
+| An emptied home whose clock is set back, or whose `cluster.yaml` lacks a cut-off region: that region meets `min_watermark` with the lost history (26, 250). | To home this is a first start, and to the region an ordinary cut. | `operator_min_watermark_met_by_lost_history --clock-set-back` |
+| Every log node of an outdated `cluster.yaml` is emptied while the later ones are down: a new history (128). | Their files and messages are those of a first start. | `operator_emptied_nodes_with_outdated_config --paused` |
+| A region follows a rolled-back home if one relay is behind, one has an old disk and one is down (208). | The two cannot tell that from a power loss of home, after which they must answer (251). | |
+| A node needs over 3 s to analyze one document at the step limit (141). | Flow control cannot divide a document. | |
 | Memory changes after its checksum was verified. | A check cannot follow every read. | |
 | A removed node's certificate works until the CA is replaced. | A choice: a drained gateway must answer until it is stopped. | `security_removed_node_keeps_access` |
 
@@ -261,29 +321,25 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 - `CutoverChecker` also excuses a late shard; a fixed scenario covers that. `AuditIT` has lower limits on four cores or fewer. `SharedLinkTest` has a ramp of 16 s, and `CpuSchedulerTest` no useful lower bound on a rebuild's share.
 - Three cases of `FlowControlTest` allow writers to wait longer since the fix of 84. The largest searches of `read_point` with moves no longer finish since the fix of 6.
 - `LogFaultSequenceTest`, `AuditIT` and `DelayedDeliveryIT` have failed on overloaded machines, with no proven cause.
-- The simulation has none of the home log's disk errors, which `logfaults_file_error_campaign.py` injects on real processes, and no jump of positions (26).
-- Only scripts outside CI test the fixes of 159, 186, 192 and 193.
+- The simulation has none of the home log's disk errors, which `logfaults_file_error_campaign.py` injects on real processes.
+- The fixed simulated scenarios have no jump of positions. With one, seed 2 of `RestartedReplicaTest` fails (26). `CutoverIT` starts above 2^52, so it notices no needless jump.
+- The simulated test of 246 has a replica that is nearly stopped. At a quarter of the write rate two cases failed: that shard reached the point, and then held back the other index.
 
 ## Leads that nobody has settled
 
 Suspected losses and wrong answers come first. Most are from reading.
 
-- Nothing refuses an empty node of 0.2.0 that is added after a generation has indexing version 3; it would index by version 2.
-- A document write that was abandoned at a paused gateway is still executed late. So is an index change, if a proxy keeps the connection open (156).
-- A region can follow a rolled-back home if one relay is behind, one empty and one down. Emptied log nodes with an outdated `cluster.yaml` may found a new history if they outrun the gossip (128; `operator_emptied_nodes_with_outdated_config` passed once).
-- Loading exports: swapped aliases; an export against a backup of the recovered home, which may undo that home's changes (172); a definition that changed after the last tick (186).
-- After a second restore, `Membership.offerSnapshot` may take a lost history for compatible, and bring back 97. Gateways that were added after the backup answered 503 after a re-seed with two replaced relays (seen once).
-- Rolling back a rebuild that added `_source.excludes` may expose the fields unconfirmed. A preview of equal mappings needs no `admin`, although indexing versions 1 and 2 differ in `copy_to` (155). A started bulk continues after its key's revocation.
-- `load` reads `2024-01-31 09:00 -11` as an instant. elasticdump drops `__proto__` keys.
-- Differences from OpenSearch: seed 7000 of the differential test has a `phrase_prefix` that only Tidemark refuses; sources with a byte-order mark or a comment get 400; a `nested` field accepts scalars and ignores `strict`; one `top_hits` bucket with a fractional `missing` on a `long` field (seen once); `html_strip` has another state machine.
-- No write should fail at a change of leader, but its outcome stays unknown if the next leader lacks its receipt. Not reproduced.
-- Nothing watches the roles' event loops, such as the leader's sequencer. Results of 1,000 sub-aggregations are decoded on a transport thread, for 7 to 11 s, and a blocked one now makes the node count as paused (177).
-- After a restart of all relays, a shard that was far behind stalls other indexes for its whole replay. A hung disk under an only copy may stall them for 55 s. With full disks, deleting one index made another answer 503 for 2 s (seen once).
-- A replica may copy files instead of replaying across a jump of positions. A gateway takes its route home from one relay, which may be stuck. `WriteSender`'s refresh of 2 s changes the presumed leader on a slower route.
-- Closing Ratis while a Raft port is cut takes 6 s; two such closes stopped writes for 13.8 s. A joining log node is admitted by its lag in entries, not bytes.
-- A burst of megabytes into a slow link with a short queue takes too long in the simulation. Inside a region, a stream whose queue exceeds 3 s times out, and is sent again.
-- A field name of 19 MB in `docvalue_fields` or `simple_query_string` got no answer within 7 s. Bodies of 5 MB for `_settings` take the leader up to 6 s each. After a `_meta` that is nested 498 deep, `GET /_mapping` gets 400.
-- One thread copies points in time to disk: 30 in a row were refused for up to 94 s (56). One `_msearch` of 150 heavy items gets 429 for most of them. Single library calls can exceed SE-07's 100 ms. A coalesced single write may wait behind another client's expensive document.
-- A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. File mappings still rose with 900 replicas. Updates of one expensive document got 429 for 281 of 300 bulk items.
-- During a rolling upgrade, a region that missed a switch is not `ready` for a later manual rebuild until it is released (169). Four documented counters are absent until their first increment.
+- Positions do not jump when a lagging node that never restarted leads after `--force-recovery` on an old disk. The last log node to recover from a rollback may open an unmarked epoch (208; seven reboots did not show it).
+- A partitioned relay with an unpublished lost tail may propose its ticks after its peers have passed a restore (196). An abandoned leader that the restored topology lacks may exclude restored nodes (128).
+- `export` reads only the longest remote log, and only warns of a gap in it (239). It replaces line breaks in `_source` with spaces.
+- An index change that was abandoned at a paused gateway is executed late if a proxy keeps the connection open (156).
+- `PUT _mapping` returned 200 after its timeout although its rebuild had failed (216; seen once).
+- Differences from OpenSearch: empty containers under an excluding `filter_path`; ambiguous local times in `Antarctica/Troll`; an unpaired surrogate in a name gets 400. A refused `phrase_prefix` in seed 7000 of the differential test did not recur.
+- Leadership may rotate if every store stalls for 4.8 s (224). A joining node's admission may wait for TCP's backoff, and counts its lag in entries, not bytes. With one of five log nodes dead, a rebooted one with a higher term waits for an election.
+- A relay frees its log only once a write fails (248), so on a shared volume the shards fail first. With full disks, deleting one index made another answer 503 for 2 s (seen once).
+- One follower with a hung store made a rebuild take 66 s instead of 12 (179; seen once). One replaying shard may lift flow control for its region (197). A replica may copy files instead of replaying across a jump of positions.
+- One of run 12's lags of about 4 s has no record (83). In the simulation, a constant added delay of 700 ms gives a burst 6.5 s of lag. Inside a region, a stream whose queue exceeds 3 s times out, and is sent again.
+- One thread copies points in time to disk: one waited 118 s (56). One `_msearch` of 150 heavy items gets 429 for most of them. Single library calls can exceed SE-07's 100 ms. A second large response on a connection is decoded on a transport thread (220).
+- Searches with 4,000 `exists` patterns over 990 fields took 18 s. A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. File mappings still rose with 900 replicas. Updates of one expensive document got 429 for 281 of 300 bulk items.
+- During a rolling upgrade, a region that missed a rollback may not switch until its index nodes are upgraded (169, 232). After the restore of a mixed cluster, the node of 0.2.0 was not healthy within 45 s (seen once).
 - Not measured: 30,000 writes/s; the cost of the new flow control and CPU shares at peak load; the scan of sources for field patterns in a large generation of indexing version 1 or 2. The demo is untried on 5 to 11 cores.
