@@ -543,3 +543,22 @@ unforced jump at its first write would fail it too.
 | `ClusterSimulationTest` in `7a6ce52f` | As strict with the scripted cases in `CandidateSelectorTest`, `FailoverLagTest` and `ProgressCheckTest`; alone, it loses four seeds. That those no longer replayed their faults, and that the cases fail with planted defects, is taken from the record above. |
 | `RecoveryScenarioTest` in `7a6ce52f` | Stricter. It gains the case of a late shard, and the old cases keep their steps and assertions. |
 | `SizedRegion` in `7a6ce52f` | As strict. Only the visibility of `addNodes` changes. |
+
+## Second reading of the changes from `ef892978` to `a5ed97a0`
+
+2027-01-08. A model reader that wrote none of these changes read the changed and deleted lines of the existing tests, fixtures, models and scripts,
+and compared the testers' scripts with their copies. It ran nothing, so results of runs are the authors'. No seed and no checker's rule changed.
+
+| change | verdict |
+| --- | --- |
+| The simulation's `LogNode`, after a failure | Stricter in the random scenarios, half of which gain jumps of positions. **In the fixed scenarios, `d05807b4` is less strict than its parent, without need:** it removed the jumps after seed 2 of `RestartedReplicaTest` had failed. That restores their original workload, but the failure is not fixed, and no expected failure shows it. |
+| The new `ReadAvailabilityTest.doesNotWaitForTheWholeReplay*`, after a failure | Valid for bug 246. **Their CPU rate went from 25 to 0.1 before their commit,** because two cases failed with the fix too: a shard slower than the writes stalled the other index. No expected failure keeps that workload. |
+| `CutoverIT`, `RebuildIT` | As strict at the 32-bit boundaries, which the low bits still cross. **`CutoverIT` is less strict about jumps:** above 2^52 it cannot detect an unnecessary one. That is justified, since a first write before every region's report may jump. `LostHistoryGuardTest` checks the rule. |
+| `BackupIT` | As strict. The inverted assertion had held only through bug 26. Its refresh at a repeated position is now tested in `RefreshWaitTest`, without real processes. |
+| `ReplicatedLogTest.handsOverWhileAReadOfItsStateHangs` | As strict for the new rule: the hung node must not count as recovered. Writes must still succeed during the hang; convergence is checked only after it. |
+| `HeapBudgetTest` | Stricter: an expected failure is now a test from 1 to 4 GB. One pool may exceed its 256 MiB by 1 MiB, its share of the remainder. |
+| `partition_late_index_delete_loses_writes.py`, after a set-up failure | As strict. It cuts both links, so that the first delete fails. The check is unchanged, and it still shows the loss on 0.2.0. |
+| `clients_migration_replays_refused_writes.py`, against the tester's | **Less strict in workload, and justified:** it pauses the feed and resends deletes, as the corrected guide demands. The comparison is unchanged. |
+| `clients_migration_copy_into_used_index.py`, against the tester's | Likewise, it deletes the index before a repeated copy. Stricter otherwise: it adds an alias, and the reverse copy must succeed and match in every document. |
+| `point_advance`, `RestoredHomeTest`, `ReseedPlannerTest`, `FollowerAppenderTest`, `ApiContractIT`, `DocumentReaderTest`, `stress_accepted_documents_delay_replicas.py` | Stricter. They keep their cases, and gain a fault, cases or assertions. |
+| The other tests, fixtures, scripts and copies | As strict. They follow new parameters, share support code, or gain cases and options. |
