@@ -322,8 +322,8 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 - Three cases of `FlowControlTest` allow writers to wait longer since the fix of 84. The largest searches of `read_point` with moves no longer finish since the fix of 6.
 - `LogFaultSequenceTest`, `AuditIT` and `DelayedDeliveryIT` have failed on overloaded machines, with no proven cause.
 - The simulation has none of the home log's disk errors, which `logfaults_file_error_campaign.py` injects on real processes.
-- The fixed simulated scenarios have no jump of positions. With one, seed 2 of `RestartedReplicaTest` fails (26). `CutoverIT` starts above 2^52, so it notices no needless jump.
-- The simulated test of 246 has a replica that is nearly stopped. At a quarter of the write rate two cases failed: that shard reached the point, and then held back the other index.
+- The fixed simulated scenarios have no jump of positions. With one, seed 2 of `RestartedReplicaTest` is an expected failure: its emptied replica needs over 3 s, while the other copies serve (26). `CutoverIT` starts above 2^52, so it notices no needless jump.
+- The simulated test of 246 has a replica that is nearly stopped. At a quarter of the write rate two cases failed: that shard reached the point, and then held back the other index. That is the open part of 84, a shard below `write.min_rate`.
 
 ## Leads that nobody has settled
 
@@ -338,6 +338,7 @@ Suspected losses and wrong answers come first. Most are from reading.
 - Leadership may rotate if every store stalls for 4.8 s (224). A joining node's admission may wait for TCP's backoff, and counts its lag in entries, not bytes. With one of five log nodes dead, a rebooted one with a higher term waits for an election.
 - A relay frees its log only once a write fails (248), so on a shared volume the shards fail first. With full disks, deleting one index made another answer 503 for 2 s (seen once).
 - One follower with a hung store made a rebuild take 66 s instead of 12 (179; seen once). One replaying shard may lift flow control for its region (197). A replica may copy files instead of replaying across a jump of positions.
+- A small update of an expensive document is coalesced with other clients' writes, which then wait for its analysis (141; 3.0 s against 1.7 s, unconfirmed). A stalled region may throttle such documents.
 - One of run 12's lags of about 4 s has no record (83). In the simulation, a constant added delay of 700 ms gives a burst 6.5 s of lag. Inside a region, a stream whose queue exceeds 3 s times out, and is sent again.
 - One thread copies points in time to disk: one waited 118 s (56). One `_msearch` of 150 heavy items gets 429 for most of them. Single library calls can exceed SE-07's 100 ms. A second large response on a connection is decoded on a transport thread (220).
 - Searches with 4,000 `exists` patterns over 990 fields took 18 s. A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. File mappings still rose with 900 replicas. Updates of one expensive document got 429 for 281 of 300 bulk items.

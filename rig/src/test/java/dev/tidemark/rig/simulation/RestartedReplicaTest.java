@@ -1,6 +1,7 @@
 package dev.tidemark.rig.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.config.Role;
@@ -9,10 +10,12 @@ import dev.tidemark.gateway.read.ReadResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -42,6 +45,24 @@ class RestartedReplicaTest {
     @MethodSource("generateSeeds")
     void neitherFailsAReadNorDelaysThePoint(long seed) {
         cluster = new SizedRegion(4, 1, 4, 2).startLoadedCluster(seed, Defect.NONE);
+        assertRestartIsHarmless(seed);
+    }
+
+    /** An expected failure. After a jump of positions, an empty replica copies a peer's files although a replay is faster. */
+    @Test
+    void emptyReplicaOnASlowDiskIsLateAfterAJumpOfPositions() {
+        SizedRegion region = new SizedRegion(4, 1, 4, 2);
+        cluster = region.startCluster(
+                region.createCluster(2, Defect.NONE, Map.of("search.batch_interval", "0ms", "log.first_seq_no", "1")));
+        new Workload(cluster).startClients();
+        cluster.getSimulation().runFor(Duration.ofSeconds(3));
+
+        assertThatThrownBy(() -> assertRestartIsHarmless(2))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("the restarted node is current");
+    }
+
+    private void assertRestartIsHarmless(long seed) {
         restartedNode = listIndexNodes().getFirst();
         DiskFaults diskFaults = new DiskFaults(cluster);
         if (seed % 4 < 2) {
@@ -57,6 +78,7 @@ class RestartedReplicaTest {
         restartedNode.startProcess();
         assertThat(runReads(Duration.ofSeconds(3))).isLessThan(MAX_NORMAL_DELAY_MS);
         assertThat(restartedNode.findIndex().orElseThrow().getStatuses().values())
+                .as("the restarted node is current")
                 .isNotEmpty()
                 .allMatch(status -> status.getNewestHeldSeqNo() > restartSeqNo);
         cluster.waitUntil(() -> reads.stream().allMatch(CompletableFuture::isDone), Duration.ofSeconds(3));
