@@ -13,9 +13,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the reads of a gateway, and holds what they share. Thread-safe. */
 public final class RegionReadExecutor implements RegionReader {
+    /** A region with a higher lag may be cut off, and is not green. */
+    private static final long MAX_CONNECTED_LAG_MS = 3_000;
+
     private final RoleContext context;
     private final long staleAfterMs;
     private final ExchangeBatcher exchanges;
@@ -26,7 +30,7 @@ public final class RegionReadExecutor implements RegionReader {
     private final ReadMetrics metrics;
     private final IndexNodeReachability reachability;
     private final RegionStatusPoller statusPoller;
-    private boolean regionFed;
+    private boolean regionBehind;
 
     private RegionReadExecutor(RoleContext context, HomeClient home, Executor dispatcher) {
         this.context = context;
@@ -38,18 +42,18 @@ public final class RegionReadExecutor implements RegionReader {
                 context.loop(),
                 dispatcher,
                 context.settings().get(GatewaySettings.READ_BATCH_INTERVAL),
-                () -> ReadMetrics.timeFuture(context.loop(), metrics.exchange(), exchangeClient.exchange(Tick.ZERO)));
+                () -> ReadMetrics.timeFuture(context.loop(), metrics.exchange(), exchangeClient.exchange(Tick.ZERO))
+                        .thenApply(point -> {
+                            observeLag(point.findLagMs(context.loop().getNanoTime()), home);
+                            return point;
+                        }));
         router = new ReplicaRouter(context);
         reachability = new IndexNodeReachability(context);
         statusPoller = RegionStatusPoller.start(context, status -> {
             reachability.observeStatus(status);
             router.updateStatus(status);
             home.setRouteToHome(status.link().routeToHome());
-            boolean fed = status.link().parentRegion() != null;
-            if (fed && !regionFed) {
-                home.restartRouteTimeout();
-            }
-            regionFed = fed;
+            observeLag(status.lagMs(), home);
             catalogs.fetchCatalog(status.point().catalogSeqNo());
         });
     }
@@ -70,6 +74,15 @@ public final class RegionReadExecutor implements RegionReader {
     @Override
     public Optional<RegionStatus> findRegionStatus() {
         return statusPoller.findStatus().map(reachability::removeUnreachableNodes);
+    }
+
+    /** Health can turn green before the stream or this node's connections are back. Calls to home then wait for those. */
+    private synchronized void observeLag(@Nullable Long lagMs, HomeClient home) {
+        boolean behind = lagMs == null || lagMs > MAX_CONNECTED_LAG_MS;
+        if (regionBehind && !behind) {
+            home.restartRouteTimeout();
+        }
+        regionBehind = behind;
     }
 
     /** A status says nothing about a later point, which may have passed a re-seed. */
