@@ -46,8 +46,18 @@ public record Rebuild(
      *     delete it
      * @param previousGenerationNumber the fallback of the manual cutover that this rebuild has interrupted, which is the
      *     fallback again if this rebuild fails or is aborted; 0 if there is none, or once a region has switched
+     * @param strictGenerationNumber the generation that such an interrupted cutover had retained, so that its {@code dynamic: strict}
+     *     stays enforced; otherwise 0
      */
-    public record Fallback(int generationNumber, @Nullable Long retentionMillis, int previousGenerationNumber) {}
+    public record Fallback(
+            int generationNumber,
+            @Nullable Long retentionMillis,
+            int previousGenerationNumber,
+            int strictGenerationNumber) {
+        public Fallback(int generationNumber, @Nullable Long retentionMillis, int previousGenerationNumber) {
+            this(generationNumber, retentionMillis, previousGenerationNumber, 0);
+        }
+    }
 
     public Rebuild withFallback(@Nullable Fallback newFallback) {
         return new Rebuild(

@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
@@ -99,12 +98,14 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         generations.add(new CatalogEditor(deleteIndex(index.name()), seqNo, replicaCountsByRegion)
                 .createGeneration(number, layout, options.source()));
         boolean retains = options.manualCutover() || options.keepPrevious().isPositive();
+        int previousNumber = heldRegions.isEmpty()
+                ? 0
+                : findRollbackTarget(index).map(Generation::number).orElse(0);
         Rebuild.Fallback fallback = new Rebuild.Fallback(
                 index.getTargetGeneration().number(),
                 retains ? options.keepPrevious().toMillis() : null,
-                heldRegions.isEmpty()
-                        ? 0
-                        : findRollbackTarget(index).map(Generation::number).orElse(0));
+                previousNumber,
+                keepsStrict(index, previousNumber) ? previousNumber : 0);
         Map<String, Integer> missedGenerations = new TreeMap<>();
         for (String region : listBuildingRegions(index)) {
             findReleasedGeneration(index, region).ifPresent(missed -> missedGenerations.put(region, missed.number()));
@@ -155,7 +156,9 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         activeGenerations.put(region, next.number());
         Rebuild.Fallback fallback = rebuild.fallback();
         if (fallback != null && next.number() == index.getTargetGeneration().number()) {
-            fallback = new Rebuild.Fallback(fallback.generationNumber(), fallback.retentionMillis(), 0);
+            int number = fallback.generationNumber();
+            fallback = new Rebuild.Fallback(
+                    number, fallback.retentionMillis(), 0, fallback.strictGenerationNumber() == number ? number : 0);
         }
         return putRebuild(index, index.generations(), activeGenerations, rebuild.withFallback(fallback));
     }
@@ -286,17 +289,16 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     /** Lets the regions that have switched delete the generation before the latest rebuild. */
     public Catalog releaseRetainedGeneration(String name) {
         IndexMetadata index = catalog.getIndex(name);
-        return index.findRetainedGeneration()
-                .map(retained -> putRebuild(
+        return Optional.ofNullable(index.rebuild())
+                .map(Rebuild::fallback)
+                .filter(fallback -> keepsStrict(index, fallback.generationNumber()))
+                .map(fallback ->
+                        new Rebuild.Fallback(fallback.generationNumber(), null, fallback.previousGenerationNumber()))
+                .map(released -> putRebuild(
                         index,
                         index.generations(),
                         index.activeGenerations(),
-                        getRebuild(index)
-                                .withFallback(new Rebuild.Fallback(
-                                        retained.number(),
-                                        null,
-                                        Objects.requireNonNull(getRebuild(index).fallback())
-                                                .previousGenerationNumber()))))
+                        getRebuild(index).withFallback(released)))
                 .orElse(catalog);
     }
 
@@ -404,7 +406,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     /** Returns whether documents may violate {@code dynamic: strict} of {@code generation}. They remain if a later rebuild ends the waiver. */
     public static boolean mayViolateStrict(IndexMetadata index, Generation generation) {
         if (generation.publicNumber() >= index.getNewestActiveGeneration().publicNumber()
-                || index.isRollbackGeneration(generation.number())) {
+                || keepsStrict(index, generation.number())) {
             return false;
         }
         Rebuild rebuild = index.rebuild();
@@ -416,6 +418,15 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                         && rebuild.fallback().previousGenerationNumber() != generation.number())
                 || MappingChanges.extendsStrictMappings(
                         generation.layout(), index.getNewestActiveGeneration().layout());
+    }
+
+    /** Returns whether generation {@code number} is a rollback's target, or is retained for one, or was until a later rebuild began. */
+    private static boolean keepsStrict(IndexMetadata index, int number) {
+        return index.isRollbackGeneration(number)
+                || Optional.ofNullable(index.rebuild())
+                        .map(Rebuild::fallback)
+                        .filter(fallback -> fallback.strictGenerationNumber() == number)
+                        .isPresent();
     }
 
     /** Returns the regions that wait for an operator before they switch to the target generation. */
@@ -465,7 +476,8 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         Rebuild rebuild = getRebuild(index);
         Rebuild.Fallback fallback = Optional.ofNullable(rebuild.fallback())
                 .flatMap(latest -> index.findGeneration(latest.previousGenerationNumber()))
-                .map(previous -> new Rebuild.Fallback(previous.number(), null, 0))
+                .map(previous -> new Rebuild.Fallback(
+                        previous.number(), null, 0, keepsStrict(index, previous.number()) ? previous.number() : 0))
                 .orElse(null);
         Rebuild ended = new Rebuild(
                 rebuild.generation(),

@@ -72,6 +72,32 @@ class InterruptedRebuildTest {
         assertThat(getIndex().getTargetGeneration().publicNumber()).isEqualTo(5);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void enforcesStrictForTheRollbackOfAnInterruptedCanaryUntilItsRelease(boolean released) {
+        Layout extended = new Layout(
+                1, 0, false, "{}", "{\"dynamic\":\"strict\",\"properties\":{\"brand\":{\"type\":\"keyword\"}}}");
+        RebuildOptions options = new RebuildOptions(Generation.Source.HOME, true);
+        catalog = createEditor().beginRebuild("items", extended, options, "us"::equals);
+        catalog = createEditor().allowCutover("items", "us");
+        switchRegion("us");
+        Generation original = getIndex().getActiveGeneration("eu");
+        for (int i = 0; i < 2; i++) {
+            catalog = createEditor().beginRebuild("items", extended, options, "us"::equals);
+            assertThat(CatalogEditor.mayViolateStrict(getIndex(), original)).isFalse();
+            catalog = createEditor().abortRebuild("items");
+            assertThat(CatalogEditor.mayViolateStrict(getIndex(), original)).isFalse();
+        }
+
+        if (released) {
+            catalog = createEditor().releaseRetainedGeneration("items");
+            assertThatThrownBy(() -> createEditor().rollBackRebuild("items")).hasMessageContaining("[dynamic: strict]");
+        } else {
+            catalog = createEditor().rollBackRebuild("items");
+            assertThat(getIndex().getTargetGeneration().number()).isEqualTo(original.number());
+        }
+    }
+
     @Test
     void neverRollsBackToAWithdrawnGeneration() {
         createCanary("eu");
