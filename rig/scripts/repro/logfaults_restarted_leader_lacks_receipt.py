@@ -5,6 +5,7 @@ Expected: the gateway sends the write again, and it is saved. With --wipe, each 
 checkpoint. With --control, only the leader is restarted.
 
 With --evicted, only the leader is restarted too, but later writes have first produced more receipts than a log node keeps.
+With --evicted --restarted, every log node is restarted after those writes.
 """
 
 import json
@@ -27,6 +28,7 @@ from homelog_support import (
 )
 
 IS_WIPE, IS_EVICTED = "--wipe" in sys.argv, "--evicted" in sys.argv
+RESTARTS_ALL_NODES = not IS_CONTROL and (not IS_EVICTED or "--restarted" in sys.argv)
 
 
 def evict_receipts(url: str) -> None:
@@ -57,7 +59,7 @@ def reproduce() -> list[str]:
                 start_and_await_recovery(cluster, leader)
                 if IS_EVICTED:
                     evict_receipts(home_url)
-                for node in [] if IS_CONTROL or IS_EVICTED else list_log_nodes(cluster):
+                for node in list_log_nodes(cluster) if RESTARTS_ALL_NODES else []:
                     cluster.run_local("stop", node)
                     start_and_await_recovery(cluster, node, *["--wipe"] * IS_WIPE)
             finally:

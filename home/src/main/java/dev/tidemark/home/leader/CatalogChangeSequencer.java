@@ -115,7 +115,7 @@ final class CatalogChangeSequencer {
 
     private void checkRequest(CatalogChangeRequest request) {
         if (request.unconfirmedAfterSeqNo() != null
-                && !term.receipts().isCompleteAfter(request.unconfirmedAfterSeqNo())) {
+                && term.receipts().mayHaveEvicted(request.requestId(), request.unconfirmedAfterSeqNo())) {
             throw ApiException.unavailable(
                     "the outcome is unknown: the leader of the home log lacks the receipts of the change's earlier attempts");
         }

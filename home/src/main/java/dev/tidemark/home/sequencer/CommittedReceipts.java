@@ -17,35 +17,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts of the entries that this log node has applied most recently. The store keeps a copy for restarts and
- * checkpoints. {@link #findResults} reports what it cannot know. Thread-safe.
+ * checkpoints. A quarter of the memory holds older {@link SenderReceipts}, which the store lacks.
+ * {@link #findResults} reports what it cannot know. Thread-safe.
  */
 public final class CommittedReceipts {
     private static final long DEFAULT_MAX_BYTES = FixedPool.WRITE_RECEIPTS.getBytes();
 
-    /** The heap that a receipt and its map entry take, apart from the encoded results. */
-    private static final int RECEIPT_OVERHEAD_BYTES = 200;
-
-    /**
-     * The first record of the request is at or before {@code firstEntrySeqNo}.
-     *
-     * @param catalogBatch the batch of a catalog change; null for writes
-     */
-    private record RequestReceipts(
-            long firstEntrySeqNo,
-            List<WriteReceipt> receipts,
-            @Nullable Batch catalogBatch) {
-        long computeByteCount(WriteReceipt receipt) {
-            return (long) RECEIPT_OVERHEAD_BYTES
-                    + receipt.encodedResults().length
-                    + (catalogBatch == null ? 0 : catalogBatch.payload().length);
-        }
-    }
-
-    private final long maxBytes;
+    private final long maxRecentBytes;
+    private final SenderReceipts olderReceipts;
     private final SequencedMap<UUID, RequestReceipts> receiptsByRequest = new LinkedHashMap<>();
     private long byteCount;
 
-    /** Every request whose records all follow this position has all its receipts here. */
+    /** Every request whose records all follow this position has all its receipts in {@link #receiptsByRequest}. */
     private long completeAfterSeqNo;
 
     public CommittedReceipts() {
@@ -53,12 +36,14 @@ public final class CommittedReceipts {
     }
 
     public CommittedReceipts(long maxBytes) {
-        this.maxBytes = maxBytes;
+        maxRecentBytes = maxBytes - maxBytes / 4;
+        olderReceipts = new SenderReceipts(maxBytes / 4);
     }
 
     /** Discards all receipts, because the node continues from a stored state at {@code seqNo}. */
     public synchronized void restartAfter(long seqNo) {
         receiptsByRequest.clear();
+        olderReceipts.restartAfter(seqNo);
         byteCount = 0;
         completeAfterSeqNo = seqNo;
     }
@@ -96,16 +81,16 @@ public final class CommittedReceipts {
             }
             RequestReceipts request = receiptsByRequest.get(receipt.requestId());
             if (request != null) {
-                request.receipts().add(receipt);
-                byteCount += request.computeByteCount(receipt);
+                byteCount += request.addReceipt(receipt);
+            } else {
+                olderReceipts.addReceipt(receipt);
             }
         }
-        while (byteCount > maxBytes) {
-            RequestReceipts oldest = receiptsByRequest.pollFirstEntry().getValue();
-            completeAfterSeqNo = oldest.firstEntrySeqNo();
-            byteCount -= oldest.receipts().stream()
-                    .mapToLong(oldest::computeByteCount)
-                    .sum();
+        while (byteCount > maxRecentBytes) {
+            Map.Entry<UUID, RequestReceipts> oldest = receiptsByRequest.pollFirstEntry();
+            completeAfterSeqNo = oldest.getValue().firstEntrySeqNo();
+            byteCount -= oldest.getValue().computeByteCount();
+            olderReceipts.addRequest(oldest.getKey(), oldest.getValue());
         }
     }
 
@@ -114,9 +99,9 @@ public final class CommittedReceipts {
      * are unknown. Any records of the request must follow {@code afterSeqNo}.
      */
     synchronized Optional<List<WriteResult>> findResults(UUID requestId, long afterSeqNo) {
-        RequestReceipts request = receiptsByRequest.get(requestId);
+        RequestReceipts request = findRequest(requestId);
         if (request == null) {
-            return isCompleteAfter(afterSeqNo) ? Optional.of(List.of()) : Optional.empty();
+            return mayHaveEvicted(requestId, afterSeqNo) ? Optional.empty() : Optional.of(List.of());
         }
         return Optional.of(request.receipts().stream()
                 .flatMap(receipt -> receipt.decodeResults().stream())
@@ -125,11 +110,21 @@ public final class CommittedReceipts {
 
     /** Returns the batch of the catalog change {@code requestId}, if it is committed and its receipt is retained. */
     public synchronized Optional<Batch> findCatalogBatch(UUID requestId) {
-        return Optional.ofNullable(receiptsByRequest.get(requestId)).map(RequestReceipts::catalogBatch);
+        return Optional.ofNullable(findRequest(requestId)).map(RequestReceipts::catalogBatch);
     }
 
     /** Returns whether the receipts of every request whose records all follow {@code seqNo} are retained. */
-    public synchronized boolean isCompleteAfter(long seqNo) {
+    synchronized boolean isCompleteAfter(long seqNo) {
         return seqNo >= completeAfterSeqNo;
+    }
+
+    /** Returns whether the request may have committed receipts that are not retained. Any of its records must follow {@code afterSeqNo}. */
+    public synchronized boolean mayHaveEvicted(UUID requestId, long afterSeqNo) {
+        return !isCompleteAfter(afterSeqNo) && olderReceipts.mayHaveEvicted(requestId, afterSeqNo);
+    }
+
+    private @Nullable RequestReceipts findRequest(UUID requestId) {
+        RequestReceipts request = receiptsByRequest.get(requestId);
+        return request != null ? request : olderReceipts.findRequest(requestId);
     }
 }

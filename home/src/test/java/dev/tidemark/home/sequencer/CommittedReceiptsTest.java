@@ -5,18 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.api.WriteResult;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommittedReceiptsTest {
     private final CommittedReceipts receipts = new CommittedReceipts(1_000);
 
     private WriteResult addReceipt(int requestNumber, int firstIndex, long seqNo) {
+        return addReceipt(receipts, new UUID(1, requestNumber), firstIndex, seqNo);
+    }
+
+    private static WriteResult addReceipt(CommittedReceipts receipts, UUID requestId, int firstIndex, long seqNo) {
         WriteResult result = new WriteResult(WriteResult.Outcome.UPDATED, Long.MAX_VALUE, seqNo, null);
-        WriteReceipt receipt =
-                new WriteReceipt.Builder(new UUID(1, requestNumber), firstIndex, List.of(result)).buildReceipt();
+        WriteReceipt receipt = new WriteReceipt.Builder(requestId, firstIndex, List.of(result)).buildReceipt();
         receipts.addEntry(new LogEntry(1, 1, new Batch(seqNo, seqNo, null, new byte[0]), Map.of(), List.of(receipt)));
         return result;
     }
@@ -27,6 +35,43 @@ class CommittedReceiptsTest {
 
         assertThat(receipts.findResults(new UUID(1, 1), 0)).contains(results);
         assertThat(receipts.findResults(new UUID(1, 2), 0)).contains(List.of());
+    }
+
+    @Test
+    void retainsTheReceiptsOfAPausedSenderWhileAnotherWrites() {
+        CommittedReceipts shared = new CommittedReceipts(10_000);
+        UUID requestId = new UUID(2, 1);
+        WriteResult first = addReceipt(shared, requestId, 0, 1);
+        for (int seqNo = 2; seqNo < 1_000; seqNo++) {
+            addReceipt(shared, new UUID(1, seqNo), 0, seqNo);
+        }
+        WriteResult second = addReceipt(shared, requestId, 1, 1_000);
+
+        assertThat(shared.findResults(requestId, 0)).contains(List.of(first, second));
+        assertThat(shared.findResults(new UUID(2, 2), 0)).contains(List.of());
+        assertThat(shared.findResults(new UUID(3, 1), 0)).contains(List.of());
+        assertThat(shared.findResults(new UUID(1, 2), 0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 1_000})
+    void reportsAllResultsOfACommittedRequestOrAnUnknownOutcome(int senderCount) {
+        Random random = new Random(senderCount);
+        CommittedReceipts shared = new CommittedReceipts(100_000);
+        Map<UUID, List<WriteResult>> resultsByRequest = new HashMap<>();
+        for (int seqNo = 1; seqNo <= 5_000; seqNo++) {
+            UUID requestId = new UUID(random.nextInt(senderCount), random.nextInt(4_000 / senderCount));
+            List<WriteResult> results = resultsByRequest.computeIfAbsent(requestId, _ -> new ArrayList<>());
+            results.add(addReceipt(shared, requestId, results.size(), seqNo));
+            if (seqNo == 2_500) {
+                shared.restartAfter(seqNo);
+            }
+            if (seqNo % 100 == 0) {
+                resultsByRequest.forEach((id, expected) -> shared.findResults(
+                                id, expected.getFirst().seqNo() - 1)
+                        .ifPresent(actual -> assertThat(actual).isEqualTo(expected)));
+            }
+        }
     }
 
     @Test
