@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Lead.** By reading, the mark is still lost if that leader restarts after Raft's first entry of its term but before its epoch, and wins again.
+**Later.** The fix of [269](269-lagging-node-leads-after-rollback.md) has replaced this rule and its unit test. The script remains.

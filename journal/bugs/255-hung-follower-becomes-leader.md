@@ -11,4 +11,4 @@
 **Tests.** `ReplicatedLogTest.abandonsAtOnceATermThatItsStalledStateCannotStart`. The script `logdelay_hung_follower_becomes_leader` was stopped after 16 of its 30 restarts,
 whose longest outage was 3.1 s on an overloaded machine. Nobody has seen it fail with its present threshold.
 
-**Cost.** The node can still be chosen, which costs one more election. If every store stalls for over 4.8 s, leadership may rotate; that was not tried.
+**Cost.** The node can still be chosen, which costs one more election. For a stall of every store, see [271](271-stalled-stores-rotate-leadership.md).

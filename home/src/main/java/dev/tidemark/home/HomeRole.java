@@ -174,7 +174,9 @@ public final class HomeRole implements AutoCloseable {
                     new LeaderTerm(
                             log.join(),
                             term,
-                            createEpochId(applied),
+                            stateMachine.mayFollowRollback(term)
+                                    ? History.createRollbackEpochId(random.nextLong())
+                                    : random.nextLong(),
                             context.settings(),
                             sequencerLoop,
                             workers,
@@ -184,15 +186,8 @@ public final class HomeRole implements AutoCloseable {
                             context.metrics(),
                             deferredCheckWorkers,
                             () -> LostHistoryGuard.computeUnusedSeqNo(Instant.now()),
-                            !stateMachine.hasAppliedLiveWrite()),
+                            stateMachine.mayHaveLostHistory(term)),
                     applied);
-        }
-
-        private long createEpochId(AppliedState applied) {
-            boolean mayFollowRollback = log.join().isPossiblyRolledBack()
-                    && !stateMachine.hasAppliedLiveWrite()
-                    && !applied.catalog().history().endsWithRestore(applied.seqNo());
-            return mayFollowRollback ? History.createRollbackEpochId(random.nextLong()) : random.nextLong();
         }
 
         @Override

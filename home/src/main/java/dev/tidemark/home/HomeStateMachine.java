@@ -37,6 +37,12 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HomeStateMachine.class);
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(5);
 
+    /**
+     * A recovery that may have lost entries continues the terms at the wall clock. A restart takes more milliseconds than this,
+     * and failed elections take fewer terms.
+     */
+    private static final long MIN_SKIPPED_TERM_COUNT = 1_000;
+
     /** Receives the terms in which this node leads. It must not block. */
     interface TermListener {
         /** The store shows all of {@code applied}. */
@@ -58,7 +64,12 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private volatile boolean recovered;
     private volatile @Nullable String historyConflict;
     private boolean leading;
-    private boolean appliedLiveWrite;
+
+    /** The term of the last entry with records, or of the adopted state if that is later. */
+    private long lastEpochTerm;
+
+    /** The term of the last write that was applied after this node's recovery, or 0. */
+    private long lastLiveWriteTerm;
 
     HomeStateMachine(
             RoleContext context,
@@ -86,9 +97,15 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         return receipts;
     }
 
-    /** Returns whether a write was saved after this node started, so that no rollback of all disks can have followed it. */
-    boolean hasAppliedLiveWrite() {
-        return appliedLiveWrite;
+    /** Returns whether no write was saved since this node started, or since the last skip of terms before {@code term}. */
+    boolean mayHaveLostHistory(long term) {
+        return lastLiveWriteTerm == 0 || term - lastLiveWriteTerm > MIN_SKIPPED_TERM_COUNT;
+    }
+
+    /** Returns whether {@code term} opens the first epoch after a recovery in which the disks may have been rolled back. */
+    boolean mayFollowRollback(long term) {
+        return term - lastEpochTerm > MIN_SKIPPED_TERM_COUNT
+                && !applied.catalog().history().endsWithRestore(applied.seqNo());
     }
 
     @Override
@@ -102,7 +119,10 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
             return;
         }
         Batch batch = entry.batch();
-        appliedLiveWrite |= recovered && !batch.hasCatalog();
+        lastEpochTerm = position.term();
+        if (recovered && !batch.hasCatalog()) {
+            lastLiveWriteTerm = position.term();
+        }
         receipts.addEntry(entry);
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         if (batch.hasCatalog()) {
@@ -245,6 +265,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     /** Moves the channel up to the store's state; it fetches the skipped records from another log node. */
     private AppliedState adoptStoreState() {
         AppliedState state = store.getState();
+        lastEpochTerm = state.position().term();
         context.membership().observeHomeCatalog(state.catalog());
         // A catalog record shares its batch with a tick, so the catalog at the last tick is the current one.
         channel.resetLog(new Checkpoint(state.tick(), state.catalog()), state.seqNo());

@@ -39,6 +39,7 @@ import dev.tidemark.home.api.WriteSender;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.backup.LogNodeRestore;
 import dev.tidemark.home.consensus.CheckpointReader;
+import dev.tidemark.home.leader.LostHistoryGuard;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
@@ -51,6 +52,7 @@ import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -89,6 +91,7 @@ class HomeRoleTest {
     private WriteSender writeSender;
     private long indexId;
     private int roundCount;
+    private Settings nodeSettings = SETTINGS;
 
     @BeforeEach
     void startCluster() throws IOException {
@@ -145,6 +148,28 @@ class HomeRoleTest {
         LOG_NODES.forEach(this::awaitRecovered);
         updateAllDocuments();
         assertEveryStoreCurrent();
+    }
+
+    @Test
+    void suspectsARollbackOnALeaderThatHasNotRestartedWithTheMajority() throws Exception {
+        assertEveryStoreCurrent();
+        long previousSeqNo = callLeader(new CommitProbe(), true).seqNo();
+        String leader = callLeader(new GetReplicationRequest(), true).leaderNode();
+        List<String> followers =
+                LOG_NODES.stream().filter(node -> !node.equals(leader)).toList();
+        for (String node : followers) {
+            stopNode(node);
+        }
+        long clockSeqNo = LostHistoryGuard.computeUnusedSeqNo(Instant.now());
+        nodeSettings = new Settings(Map.of("store.memory", "32mb", "raft.election_timeout", "10s"));
+        followers.forEach(this::startLogNode);
+        LOG_NODES.forEach(this::awaitRecovered);
+        updateAllDocuments();
+
+        CommitPosition position = callLeader(new CommitProbe(), true);
+        assertThat(position.seqNo()).isGreaterThan(clockSeqNo);
+        assertThat(position.history().findPossibleRestoreSeqNo(position.seqNo()))
+                .isGreaterThan(previousSeqNo);
     }
 
     @Test
@@ -333,7 +358,7 @@ class HomeRoleTest {
         ThreadEventLoop loop = new ThreadEventLoop(node);
         resourcesByNode.put(node, new ArrayDeque<>(List.of(loop, transport)));
         return new RoleContext(
-                spec, membership, SETTINGS, transport.getEndpoint(role), loop, new SplittableRandom(), metrics);
+                spec, membership, nodeSettings, transport.getEndpoint(role), loop, new SplittableRandom(), metrics);
     }
 
     private static Topology createTopology() throws IOException {

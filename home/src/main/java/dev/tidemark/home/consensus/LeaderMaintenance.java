@@ -4,6 +4,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.transport.RoleContext;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,10 @@ import org.slf4j.LoggerFactory;
 final class LeaderMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderMaintenance.class);
     private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** Two rounds that each time out for a dead node. The loop can hang with the disk. */
+    private static final long MAX_ROUND_AGE_NANOS = Duration.ofMillis(2_500).toNanos();
+
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
 
     private final RoleContext context;
@@ -32,6 +38,9 @@ final class LeaderMaintenance {
     private List<MemberId> pendingMembers = List.of();
     private long lastPollNanos;
 
+    /** The highest term of an inactive node in the last round, until {@link #checkLeadership} has handled it. */
+    private long inactiveNodeTerm;
+
     /** The followers that more writers can reach, if this leader hands over for that reason. */
     private List<String> successors = List.of();
 
@@ -39,6 +48,9 @@ final class LeaderMaintenance {
     private volatile Set<String> formerMembers = Set.of();
 
     private volatile boolean failoverDelayed;
+
+    /** When the last round ended, if it found the state of every follower blocked. */
+    private volatile @Nullable Long followersBlockedNanos;
 
     LeaderMaintenance(RoleContext context, StateMachineDriver driver, MemberIncarnations incarnations) {
         this.context = context;
@@ -60,7 +72,20 @@ final class LeaderMaintenance {
         return failoverDelayed;
     }
 
-    void checkLeadership(RatisMember member) {
+    /** Returns whether no follower could start a term now. Thread-safe. */
+    boolean isEveryFollowerBlocked() {
+        Long roundNanos = followersBlockedNanos;
+        return roundNanos != null && System.nanoTime() - roundNanos < MAX_ROUND_AGE_NANOS;
+    }
+
+    void checkLeadership(RatisMember member) throws IOException {
+        // No node joins while one reports a later term than the leader, and an inactive node sends no Raft message.
+        long reportedTerm = inactiveNodeTerm;
+        inactiveNodeTerm = 0;
+        if (reportedTerm > member.getTerm()) {
+            LOG.info("stepping down, because an inactive log node has term {}", reportedTerm);
+            member.raiseTerm(reportedTerm, "term of an inactive node");
+        }
         long lastLedTerm = driver.getLastLedTerm();
         TermAppends led = driver.getLeaderTerm();
         if (led != null && !led.hasEnded()) {
@@ -99,7 +124,8 @@ final class LeaderMaintenance {
         Topology topology = context.getTopology();
         List<String> logNodes = topology.listLogNodes();
         boolean isChangePending = !membershipChange.isDone();
-        return StatusRound.pollAsLeader(context, incarnations, logNodes, member.getIdentity())
+        return StatusRound.pollAsLeader(
+                        context, incarnations, logNodes, member.getIdentity(), member.listAppliedMembers())
                 .thenComposeAsync(
                         round -> {
                             formerMembers = !isChangePending
@@ -107,6 +133,8 @@ final class LeaderMaintenance {
                                                     .isPresent()
                                     ? collectFormerMembers(topology, round)
                                     : Set.of();
+                            inactiveNodeTerm = led.hasEnded() ? 0 : round.findHighestInactiveTerm(member.getIdentity());
+                            followersBlockedNanos = round.isEveryFollowerBlocked() ? System.nanoTime() : null;
                             failoverDelayed = followerLag.pollFailoverDelayed(
                                     context.node().name(), logNodes.size(), round);
                             successors = connectivity.pollSuccessors(

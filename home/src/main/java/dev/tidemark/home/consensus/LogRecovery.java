@@ -47,18 +47,12 @@ final class LogRecovery {
 
         /** The node may act under its id. Called again whenever the log floor falls, until {@link #stopRounds}. */
         void resumeMember(long incarnation, Floors floors);
-
-        /** Every member has answered, but none can exclude that a majority runs on old disks.  */
-        default void recordPossibleRollback() {}
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
     private static final Duration WITNESS_DELAY = Duration.ofSeconds(1);
     private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
-
-    /** A reboot takes more milliseconds than this, and failed elections take fewer terms. */
-    private static final long MIN_SKIPPED_TERM_COUNT = 1_000;
 
     private final RoleContext context;
     private final EventLoop loop;
@@ -202,13 +196,6 @@ final class LogRecovery {
         boolean complete = !memberNodes.isEmpty() && unresponsiveNodes.isEmpty();
         boolean mayBeRolledBack =
                 !best.lastPosition().equals(LogPosition.NONE) && !round.hasActiveMajority(best.members());
-        // An earlier process of this node, or another node, has skipped terms, and no leader has followed yet.
-        long highestTerm = answers.stream()
-                .mapToLong(MemberStatus::term)
-                .reduce(witness == null ? 0 : witness.floors().term(), Math::max);
-        if (!forced && complete && highestTerm - best.lastPosition().term() > MIN_SKIPPED_TERM_COUNT) {
-            listener.recordPossibleRollback();
-        }
         Promises promises = floors == null
                         && incarnation == incarnations.getNumber(context.node().name())
                 ? witness
@@ -276,9 +263,6 @@ final class LogRecovery {
         }
         firstRoundFloors = null;
         if (floors == null) {
-            if (mayBeRolledBack && !forced) {
-                listener.recordPossibleRollback();
-            }
             floors = mayBeRolledBack ? reported.raiseTo(wallClockMillis.getAsLong(), LogPosition.NONE) : reported;
             listener.resumeMember(incarnation, floors);
         } else if (reported.log().compareTo(floors.log()) < 0) {

@@ -29,20 +29,33 @@ record MemberStatus(
      * Asks a log node for its status. It answers only after it has stored the sender's {@link MemberIncarnations}.
      *
      * @param leader the sender, if it leads a cluster whose catalog lists the recipient as a log node
+     * @param memberNodes the nodes in the Raft configuration of {@code leader}; null from a node of version 0.2.0
      */
     record MemberStatusRequest(
-            Map<String, Long> incarnations, @Nullable MemberIdentity leader) implements Request<MemberStatusResponse> {
+            Map<String, Long> incarnations,
+            @Nullable MemberIdentity leader,
+            @Nullable List<String> memberNodes) implements Request<MemberStatusResponse> {
+        MemberStatusRequest(Map<String, Long> incarnations) {
+            this(incarnations, null, null);
+        }
+
         @Override
         public Class<MemberStatusResponse> getResponseType() {
             return MemberStatusResponse.class;
         }
     }
 
-    /** {@code outages} is null from a node of version 0.2.0. */
+    /**
+     * A node's answer.
+     *
+     * @param outages null from a node of version 0.2.0
+     * @param stateBlocked whether a read or write of the node's state has been running for an election timeout
+     */
     record MemberStatusResponse(
             MemberStatus status,
             Map<String, Long> incarnations,
-            @Nullable Outages outages) {}
+            @Nullable Outages outages,
+            boolean stateBlocked) {}
 
     static MemberStatus ofEmpty(MemberIdentity identity) {
         return new MemberStatus(identity, Activity.INACTIVE, 0, LogPosition.NONE, List.of());

@@ -59,7 +59,6 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private volatile @Nullable MemberIdentity emptyIdentity;
     private volatile boolean recovered;
-    private volatile boolean possiblyRolledBack;
     private volatile boolean following;
     private volatile boolean closed;
     private volatile long lastCheckNanos;
@@ -126,17 +125,12 @@ final class MemberSupervisor implements LogRecovery.Listener {
         return leaderMaintenance.hasLeftGroup(node);
     }
 
-    @Override
-    public void recordPossibleRollback() {
-        possiblyRolledBack = true;
-    }
-
-    boolean isPossiblyRolledBack() {
-        return possiblyRolledBack;
-    }
-
     boolean isFailoverDelayed() {
         return leaderMaintenance.isFailoverDelayed();
+    }
+
+    boolean isEveryFollowerBlocked() {
+        return leaderMaintenance.isEveryFollowerBlocked();
     }
 
     void rejoinAsEmpty(String reason) {

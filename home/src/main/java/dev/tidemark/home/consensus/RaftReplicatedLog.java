@@ -50,9 +50,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile boolean stateStalled;
 
+    /** Precedes {@link #stateStalled}, so that a leader knows of a simultaneous stall before it would hand over. */
+    private volatile boolean stateBlocked;
+
     // Confined to monitorLoop.
     private final StallTimer idleTimer = new StallTimer();
     private final StallTimer stateTimer = new StallTimer();
+    private final StallTimer blockedStateTimer = new StallTimer();
     private CompletableFuture<?> idleBarrier = CompletableFuture.completedFuture(null);
 
     private RaftReplicatedLog(RoleContext context, LogStorage storage, ReplicatedStateMachine stateMachine) {
@@ -101,9 +105,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                         .findMember()
                         .ifPresent(member -> member.maybeAbandonTerm(stallDetector, log.stateStalled)));
         log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, log::maybeAppendBarrier);
-        Duration stateTimeout =
-                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(STATE_TIMEOUT_FACTOR);
-        log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, () -> log.checkStateOperations(stateTimeout));
+        Duration electionTimeout = context.settings().get(ConsensusSettings.ELECTION_TIMEOUT);
+        log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, () -> log.checkStateOperations(electionTimeout));
         return log;
     }
 
@@ -157,11 +160,6 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public boolean isPossiblyRolledBack() {
-        return supervisor.isPossiblyRolledBack();
-    }
-
-    @Override
     public void rejoinAsEmpty(String reason) {
         driver.suspendState();
         supervisorLoop.execute(() -> supervisor.rejoinAsEmpty(reason));
@@ -178,11 +176,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     /** Barriers still commit while only the state's files hang. The supervisor hands an ended term over. */
-    private void checkStateOperations(Duration timeout) {
+    private void checkStateOperations(Duration electionTimeout) {
+        Duration timeout = electionTimeout.multipliedBy(STATE_TIMEOUT_FACTOR);
         TermAppends led = driver.getLeaderTerm();
-        stateStalled =
-                stateTimer.pollStalled(driver.findOldestOperationNanos().orElse(null), timeout, System.nanoTime());
-        if (stateStalled && led != null && !led.hasEnded()) {
+        Long operationNanos = driver.findOldestOperationNanos().orElse(null);
+        stateBlocked = blockedStateTimer.pollStalled(operationNanos, electionTimeout, System.nanoTime());
+        stateStalled = stateTimer.pollStalled(operationNanos, timeout, System.nanoTime());
+        if (stateStalled && led != null && !led.hasEnded() && !supervisor.isEveryFollowerBlocked()) {
             driver.endLeadership(led);
             // The output may be a file on the same disk, and must not block this loop.
             Thread.startVirtualThread(() -> LOG.warn(
@@ -202,7 +202,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     private CompletableFuture<MemberStatusResponse> reportStatus(RoleContext context, MemberStatusRequest request) {
         if (request.leader() != null) {
-            checkGroup(context, request.leader());
+            checkGroup(context, request.leader(), Objects.requireNonNullElse(request.memberNodes(), List.of()));
         }
         try {
             incarnations.raiseNumbers(request.incarnations());
@@ -214,18 +214,25 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 .map(status -> new MemberStatusResponse(
                         status,
                         incarnations.getNumbers(),
-                        Outages.detectOutages(context.getTopology(), context.endpoint()::isResponsive)))
+                        Outages.detectOutages(context.getTopology(), context.endpoint()::isResponsive),
+                        stateBlocked))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.failedFuture(ApiException.unavailable("the log is not open")));
     }
 
-    /** New log nodes that know only each other found a group of their own. Once a cluster adds them, its gateways would use it. */
-    private void checkGroup(RoleContext context, MemberIdentity leader) {
+    /**
+     * New log nodes that know only each other found a group of their own. Once a cluster adds them, its gateways would use it. But
+     * the restore of one of its {@code memberNodes} has abandoned the history of {@code leader}.
+     */
+    private void checkGroup(RoleContext context, MemberIdentity leader, List<String> memberNodes) {
         String leaderNode = leader.id().node();
         supervisor
                 .findMember()
                 .filter(member -> !Objects.equals(member.getIdentity().group(), leader.group())
                         && context.getTopology().findNode(leaderNode).isEmpty())
+                .filter(member -> !(RestoredGroup.isRestored(
+                                Objects.requireNonNull(member.getIdentity().group()))
+                        && memberNodes.contains(context.node().name())))
                 .ifPresent(member -> member.excludeFromGroup("it was added to the cluster of [" + leaderNode
                         + "], but had started with a configuration that lists no log node of that cluster"));
     }

@@ -173,12 +173,17 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
     /** Adopts the term floor first, so that an active member reports it, and campaigns above it. */
     void admitMember(Floors floors) throws IOException {
+        raiseTerm(floors.term(), "term floor");
+        guard.admitMember(floors);
+    }
+
+    /** Becomes a follower in {@code term}, unless the current term is at least as high. */
+    void raiseTerm(long term, String reason) throws IOException {
         synchronized (division) {
-            if (getTerm() < floors.term()) {
-                UnknownCandidateVote.adoptTerm(division, floors.term(), "term floor");
+            if (getTerm() < term) {
+                UnknownCandidateVote.adoptTerm(division, term, reason);
             }
         }
-        guard.admitMember(floors);
     }
 
     @Nullable
@@ -332,6 +337,10 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     List<MemberId> listStableMembers() {
         RaftConfiguration configuration = division.getRaftConf();
         return configuration.getPreviousPeers().isEmpty() ? listIds(configuration.getCurrentPeers()) : List.of();
+    }
+
+    List<MemberId> listAppliedMembers() {
+        return appliedMembers;
     }
 
     MemberStatus getStatus() {

@@ -59,11 +59,6 @@ public interface ReplicatedLog extends AutoCloseable {
         return false;
     }
 
-    /** Returns whether this process has recovered with no witness, active majority or operator to vouch for the disks. */
-    default boolean isPossiblyRolledBack() {
-        return false;
-    }
-
     /**
      * Stops using this node's log and state, durably, and rejoins the group as a new member. The state is cleared only
      * once a leader is known to exist. For a corrupt state.

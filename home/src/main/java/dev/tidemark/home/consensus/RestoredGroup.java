@@ -20,14 +20,15 @@ public record RestoredGroup(UUID groupId, Topology topology) {
 
     /** Creates the directory for {@link RaftReplicatedLog#start} on {@code node}. */
     public void writeMemberFiles(String node, Path directory) throws IOException {
-        List<MemberId> founders =
-                topology.listLogNodes().stream().map(this::createMemberId).toList();
+        List<MemberId> founders = topology.listLogNodes().stream()
+                .map(name -> createMemberId(groupId, name))
+                .toList();
         RaftConfigurationProto.Builder configuration = RaftConfigurationProto.newBuilder();
         founders.forEach(id ->
                 configuration.addPeers(RatisMember.createPeer(topology, id).getRaftPeerProto()));
         Group group = new Group(groupId, founders);
         LogStorage storage = new LogStorage(directory);
-        storage.writeIdentity(MemberIdentity.ofMember(createMemberId(node), group));
+        storage.writeIdentity(MemberIdentity.ofMember(createMemberId(groupId, node), group));
         storage.writeConfiguration(LogEntryProto.newBuilder()
                 .setTerm(POSITION.term())
                 .setIndex(POSITION.index())
@@ -37,7 +38,12 @@ public record RestoredGroup(UUID groupId, Topology topology) {
         storage.prepareLog(group, POSITION);
     }
 
-    private MemberId createMemberId(String node) {
+    /** The founders of any other group have random ids. */
+    static boolean isRestored(Group group) {
+        return group.founders().stream().allMatch(id -> id.equals(createMemberId(group.id(), id.node())));
+    }
+
+    private static MemberId createMemberId(UUID groupId, String node) {
         return new MemberId(node, HexFormat.of().toHexDigits(groupId.getLeastSignificantBits()));
     }
 }

@@ -11,39 +11,52 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The answers to one status request to each log node. Every answer was computed after the round began. */
-record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNode) {
+record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNode, Set<String> blockedNodes) {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     StatusRound(List<MemberStatus> answers) {
-        this(answers, Map.of());
+        this(answers, Map.of(), Set.of());
     }
 
     /** Completes when each of {@code nodes} has answered, failed or timed out. Stores the incarnation numbers of each answer. */
     static CompletableFuture<StatusRound> pollNodes(
             RoleContext context, MemberIncarnations incarnations, Collection<String> nodes) {
         return pollNodes(
-                context, new MemberStatusRequest(incarnations.getNumbers(), null), incarnations::raiseNumbers, nodes);
+                context, new MemberStatusRequest(incarnations.getNumbers()), incarnations::raiseNumbers, nodes);
     }
 
     /** Like {@link #pollNodes}, and also tells {@code nodes} that they belong to the group of {@code leader}. */
     static CompletableFuture<StatusRound> pollAsLeader(
-            RoleContext context, MemberIncarnations incarnations, Collection<String> nodes, MemberIdentity leader) {
+            RoleContext context,
+            MemberIncarnations incarnations,
+            Collection<String> nodes,
+            MemberIdentity leader,
+            List<MemberId> members) {
         return pollNodes(
-                context, new MemberStatusRequest(incarnations.getNumbers(), leader), incarnations::raiseNumbers, nodes);
+                context,
+                new MemberStatusRequest(
+                        incarnations.getNumbers(),
+                        leader,
+                        members.stream().map(MemberId::node).toList()),
+                incarnations::raiseNumbers,
+                nodes);
     }
 
     /** Polls the log nodes without exchanging incarnation numbers, and so without using the disk. */
     static CompletableFuture<StatusRound> pollWithoutIncarnations(RoleContext context) {
         return pollNodes(
                 context,
-                new MemberStatusRequest(Map.of(), null),
+                new MemberStatusRequest(Map.of()),
                 _ -> {},
                 context.getTopology().listLogNodes());
     }
@@ -71,13 +84,18 @@ record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNod
 
     private static StatusRound collectResponses(List<MemberStatusResponse> responses) {
         Map<String, Outages> outagesByNode = new HashMap<>();
+        Set<String> blockedNodes = new HashSet<>();
         for (MemberStatusResponse response : responses) {
+            String node = response.status().identity().id().node();
+            if (response.stateBlocked()) {
+                blockedNodes.add(node);
+            }
             if (response.outages() != null) {
-                outagesByNode.put(response.status().identity().id().node(), response.outages());
+                outagesByNode.put(node, response.outages());
             }
         }
         return new StatusRound(
-                responses.stream().map(MemberStatusResponse::status).toList(), outagesByNode);
+                responses.stream().map(MemberStatusResponse::status).toList(), outagesByNode, blockedNodes);
     }
 
     Optional<MemberStatus> findAnswer(String node) {
@@ -97,6 +115,25 @@ record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNod
                         && members.contains(answer.identity().id()))
                 .count();
         return 2 * activeCount > members.stream().map(MemberId::node).distinct().count();
+    }
+
+    /** Returns whether some follower has answered, and the state of each one is blocked. */
+    boolean isEveryFollowerBlocked() {
+        List<String> followers = answers.stream()
+                .filter(answer -> answer.activity() == Activity.FOLLOWING)
+                .map(answer -> answer.identity().id().node())
+                .toList();
+        return !followers.isEmpty() && blockedNodes.containsAll(followers);
+    }
+
+    /** Returns the highest term of the inactive nodes in the group of {@code member}, or 0. */
+    long findHighestInactiveTerm(MemberIdentity member) {
+        return answers.stream()
+                .filter(answer -> answer.activity() == Activity.INACTIVE
+                        && Objects.equals(answer.identity().group(), member.group()))
+                .mapToLong(MemberStatus::term)
+                .max()
+                .orElse(0);
     }
 
     /** Returns a leader that can commit a membership change: no later term is known, and its majority is active. */

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * @param workers run {@code workerCount} CPU-bound or blocking tasks in parallel
  * @param deferredCheckWorkers run the checks of documents and definitions that can take seconds
  * @param clockSeqNo supplies the wall clock as a position, which is above those of any history that home may have lost
- * @param mayHaveLostHistory false if an earlier term has already written since this node started
+ * @param mayHaveLostHistory false if an earlier term has already written since this node started, and since the last skip of terms
  */
 public record LeaderTerm(
         ReplicatedLog log,

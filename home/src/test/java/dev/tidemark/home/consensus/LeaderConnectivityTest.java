@@ -7,6 +7,7 @@ import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -39,8 +40,8 @@ class LeaderConnectivityTest {
                         new LogPosition(1, 9),
                         GROUP.founders()))
                 .toList();
-        StatusRound round =
-                new StatusRound(answers, Map.of("log0", leader, "log1", firstFollower, "log2", secondFollower));
+        StatusRound round = new StatusRound(
+                answers, Map.of("log0", leader, "log1", firstFollower, "log2", secondFollower), Set.of());
         LeaderConnectivity connectivity = new LeaderConnectivity(0);
         assertThat(connectivity.pollSuccessors("log0", round, 0)).isEmpty();
         assertThat(connectivity.pollSuccessors("log0", round, 1)).isEmpty();

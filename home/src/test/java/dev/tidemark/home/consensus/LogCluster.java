@@ -199,7 +199,7 @@ final class LogCluster implements AutoCloseable {
         Callable<MemberStatus> request = () -> getNode(name)
                 .context()
                 .endpoint()
-                .call(new Address(name, Role.LOG), Lane.CONTROL, new MemberStatusRequest(Map.of(), null), TIMEOUT)
+                .call(new Address(name, Role.LOG), Lane.CONTROL, new MemberStatusRequest(Map.of()), TIMEOUT)
                 .join()
                 .status();
         return await().ignoreExceptions().until(request, Objects::nonNull);

@@ -11,11 +11,14 @@ import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.LogCluster.Node;
+import dev.tidemark.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -111,6 +114,52 @@ class LogMembershipTest {
             await().until(() -> cluster.getNode("log1").state().ledTerm == 0
                     && cluster.getStatus("log1").activity() == MemberStatus.Activity.INACTIVE);
             assertThat(cluster.awaitLeader().name()).isEqualTo("log0");
+        }
+    }
+
+    @Test
+    void excludesARestoredNodeOnlyIfItWasNoMemberOfTheUnknownLeadersGroup(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            ListStateMachine state =
+                    new ListStateMachine(cluster.getDirectory("log0").resolve("state"));
+            state.applyEntry(RestoredGroup.POSITION, new byte[0]);
+            state.requestFlush();
+            new RestoredGroup(new UUID(1, 2), cluster.getTopology())
+                    .writeMemberFiles("log0", cluster.getLogDirectory("log0"));
+            cluster.startAll();
+
+            assertThat(pollAsUnknownLeader(cluster.getNode("log0"), List.of("log0", "log9")))
+                    .isNotEqualTo(MemberStatus.Activity.INACTIVE);
+            assertThat(pollAsUnknownLeader(cluster.getNode("log0"), List.of("log9")))
+                    .isEqualTo(MemberStatus.Activity.INACTIVE);
+        }
+    }
+
+    private static MemberStatus.Activity pollAsUnknownLeader(Node node, List<String> memberNodes) {
+        MemberId id = new MemberId("log9", "1");
+        MemberIdentity leader = MemberIdentity.ofMember(id, new MemberIdentity.Group(new UUID(3, 4), List.of(id)));
+        var request = new MemberStatus.MemberStatusRequest(Map.of(), leader, memberNodes);
+        var endpoint = node.context().endpoint();
+        return endpoint.call(endpoint.getAddress(), Lane.CONTROL, request, Duration.ofMinutes(1))
+                .join()
+                .status()
+                .activity();
+    }
+
+    @Test
+    void admitsARebootedNodeWithALaterTermWhileAnotherIsDead(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 5)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            MemberIdentity.Group group =
+                    Objects.requireNonNull(cluster.getStatus("log0").identity().group());
+            List<String> followers = cluster.listFollowers();
+            cluster.killNode(followers.getFirst());
+            cluster.killNode(followers.getLast());
+            new LogStorage(cluster.getLogDirectory(followers.getFirst())).skipAbandonedTerms(group);
+
+            await().until(cluster.startNode(followers.getFirst()).log()::isRecovered);
+            cluster.assertConverged();
         }
     }
 

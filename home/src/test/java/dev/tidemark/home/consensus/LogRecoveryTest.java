@@ -33,16 +33,6 @@ class LogRecoveryTest {
     private static final String SEED = "7";
 
     @Property(tries = 20, seed = SEED)
-    void suspectsARollbackAgainAfterARestartBeforeTheFirstElection(@ForAll long seed, @ForAll boolean skippedTerms) {
-        Scenario scenario = new Scenario(seed, 3);
-        IntStream.range(0, 3).forEach(node -> scenario.reportMember(node, Activity.INACTIVE, 1, new LogPosition(1, 5)));
-        scenario.setWitness(new Floors(skippedTerms ? 1_800_000_000_000L : 2, new LogPosition(1, 5)), LogPosition.NONE);
-        scenario.startRecovery(0, false);
-
-        assertThat(scenario.possiblyRolledBack).isEqualTo(skippedTerms);
-    }
-
-    @Property(tries = 20, seed = SEED)
     void resumesUnderTheHighestTermAndBestLogOfEveryMember(@ForAll long seed) {
         Scenario scenario = new Scenario(seed, 3);
         scenario.reportMember(0, Activity.INACTIVE, 1, new LogPosition(1, 90));
@@ -197,8 +187,6 @@ class LogRecoveryTest {
         private long wallClockMillis;
         private Runnable afterAnswerOfNode2 = () -> {};
 
-        boolean possiblyRolledBack;
-
         Scenario(long seed, int nodeCount) {
             List<NodeSpec> nodes = IntStream.range(0, nodeCount)
                     .mapToObj(i -> new NodeSpec("log" + i, "home", List.of(Role.LOG), "127.0.0.1", 0, 0, 0, Map.of()))
@@ -237,11 +225,6 @@ class LogRecoveryTest {
             return runRounds();
         }
 
-        @Override
-        public void recordPossibleRollback() {
-            possiblyRolledBack = true;
-        }
-
         List<Object> runRounds() {
             simulation.runFor(Duration.ofMinutes(1));
             return decisions;
@@ -272,7 +255,7 @@ class LogRecoveryTest {
                     if (node == 2) {
                         afterAnswerOfNode2.run();
                     }
-                    return CompletableFuture.completedFuture(new MemberStatusResponse(answer, Map.of(), null));
+                    return CompletableFuture.completedFuture(new MemberStatusResponse(answer, Map.of(), null, false));
                 });
             }
         }

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -200,6 +201,28 @@ class ReplicatedLogTest {
             assertThat(hung.log().isRecovered()).isFalse();
             hung.state().hasHungRead = false;
             cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void keepsLeadingWhileEveryStateHangsAndHandsOverOnceAnotherResumes(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.listNodes().forEach(node -> node.state().hasHungRead = true);
+            await().until(() ->
+                    cluster.listNodes().stream().noneMatch(node -> node.log().isRecovered()));
+
+            // A term of any leader counts, so a spurious election only delays the test.
+            AtomicLong previousTerm = new AtomicLong();
+            await().during(Duration.ofSeconds(2)).until(() -> {
+                long term =
+                        cluster.findLeader().map(node -> node.state().ledTerm).orElse(0L);
+                return previousTerm.getAndSet(term) == term && term != 0;
+            });
+
+            cluster.listFollowers().forEach(name -> cluster.getNode(name).state().hasHungRead = false);
+            await().until(() -> !cluster.awaitLeader().state().hasHungRead);
+            cluster.writeValues(1, 8);
         }
     }
 
