@@ -229,3 +229,11 @@ index, so the listings could have failed unnoticed. Probes now search them throu
 
 On `87bec2e8`, the power-loss campaign passed seed 7101: 7 episodes and 125,046 saved writes. On `ea7b54db`, the partition campaign passed seed 7102 with three
 and with five log nodes, in 6 and 5 episodes.
+
+The first full run, on `08e2b25e`, found [bug 201](bugs/201-emptied-log-node-never-rejoins.md). **The second, with the same seed and load, is the first campaign that passed.**
+
+| commit | seed | faults in 720 s | on the leader | fewest of a kind | highest lag | longest write outage | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `9eb06a8a` | 20270108 | 144 | 18 | 19 | 1.9 s | 1.5 s | 0 |
+
+That lag is the audit's, from each acknowledgement. `bench` counts from a write's scheduled time, which includes its wait in a paused gateway, and saw 22.2 s.
