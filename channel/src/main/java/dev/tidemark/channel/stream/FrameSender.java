@@ -229,9 +229,11 @@ final class FrameSender {
                                 .anyMatch(frame -> frame.batch().tick() != null));
     }
 
-    /** Returns false if {@code credit} acknowledges frames of an earlier subscription with the same id. */
+    /** Returns false if {@code credit} acknowledges a frame, or echoes the clock, of an earlier subscription with the same id. */
     boolean handleCredit(Credit credit) {
-        if (credit.nextFrameNumber() > frameCount) {
+        // The subscriber echoes its highest timestamp. One from before a reboot would hide every loss of a frame.
+        if (credit.nextFrameNumber() > frameCount
+                || credit.echoNanos() - context.loop().getNanoTime() > 0) {
             return false;
         }
         lastReceivedNanos = context.loop().getNanoTime();
@@ -250,8 +252,7 @@ final class FrameSender {
                     }
                     return received;
                 });
-        // A subscription that a restarted source has accepted again can echo the clock of the previous process.
-        if (credit.echoNanos() - newestEchoNanos > 0 && credit.echoNanos() - lastReceivedNanos <= 0) {
+        if (credit.echoNanos() - newestEchoNanos > 0) {
             newestEchoNanos = credit.echoNanos();
             roundTripNanos = lastReceivedNanos - newestEchoNanos;
             minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FrameSenderTest {
     @Test
-    void ignoresAnEchoOfThePreviousProcess() {
+    void endsASubscriptionThatEchoesTheClockOfThePreviousProcess() {
         Topology topology = new Topology(
                 "home",
                 List.of(
@@ -41,7 +41,8 @@ class FrameSenderTest {
                 context.metrics().counter("retransmissions"),
                 () -> false);
         long futureNanos = context.loop().getNanoTime() + Duration.ofHours(1).toNanos();
-        sender.handleCredit(new Credit(1, 0, new byte[0], 0, 1_000, futureNanos));
+        assertThat(sender.handleCredit(new Credit(1, 0, new byte[0], 0, 1_000, futureNanos)))
+                .isFalse();
         assertThat(sender.canSend()).isTrue();
     }
 
