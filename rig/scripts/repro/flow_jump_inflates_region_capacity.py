@@ -6,42 +6,21 @@ the region returns. Then unthrottled bulk loads start over the link of 25 Mbit/s
 With --control, the first restart is omitted, so that the backlog has no jump. It needs five cores of its own.
 """
 
-import threading
 import time
 
-from harness import IS_CONTROL, Cluster, run_reproduction, send_request
-from history_support import PeriodicRequests, compute_max_lag, create_bulk_body, create_index, load_documents
+from bulk_load_support import measure_load_lag
+from harness import IS_CONTROL, Cluster, run_reproduction
+from history_support import create_index, load_documents
 from operator_support import LOG_NODES, log_step, run_parallel, start_nodes, wait_for_green
 
 MAX_LAG_SECONDS = 3
 LOAD_COUNT = 5
-WRITER_COUNT = 6
 
 
 def restart_home(cluster: Cluster) -> None:
     run_parallel(lambda node: cluster.run_local("stop", node), LOG_NODES)
     start_nodes(cluster, LOG_NODES)
     wait_for_green(cluster.get_url())
-
-
-def measure_load_lag(url: str, region_url: str) -> float:
-    """Runs an unthrottled bulk load for 12 s, and returns the highest lag at region_url in seconds."""
-    body, stop = create_bulk_body(range(100), 10_000), threading.Event()
-
-    def send_bulks() -> None:
-        while not stop.is_set():
-            send_request("POST", f"{url}/listings/_bulk?filter_path=errors", body)
-
-    with (
-        PeriodicRequests(lambda i: send_request("PUT", f"{url}/listings/_doc/s{i}", {"price": i}), 0.1) as writes,
-        PeriodicRequests(lambda _: send_request("GET", f"{region_url}/listings/_count"), 0.2) as reads,
-    ):
-        for _ in range(WRITER_COUNT):
-            threading.Thread(target=send_bulks, daemon=True).start()
-        time.sleep(12)
-        stop.set()
-        time.sleep(4)
-    return compute_max_lag(writes.samples, reads.samples)
 
 
 def reproduce() -> list[str]:
@@ -58,7 +37,7 @@ def reproduce() -> list[str]:
         for number in range(1, LOAD_COUNT + 1):
             wait_for_green(region_url)
             time.sleep(3)
-            lag_seconds = measure_load_lag(url, region_url)
+            lag_seconds = measure_load_lag(url, region_url, "listings")
             log_step(f"load {number}: lag up to {lag_seconds:.1f} s")
             if lag_seconds > MAX_LAG_SECONDS:
                 return [f"during bulk load {number}, a saved write was invisible in us-west for {lag_seconds:.1f} s"]

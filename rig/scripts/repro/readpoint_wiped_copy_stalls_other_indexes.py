@@ -5,18 +5,16 @@ begins to replay that index from its creation. Expected: `categories` is current
 and at the latest after the documented 45 s. --control omits the cut.
 """
 
-import json
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from bulk_load_support import TITLE_MAPPING, send_text_bulk
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from history_support import (
     PeriodicRequests,
     create_index,
     list_replica_nodes,
     load_documents,
-    require_condition,
     require_status,
     wait_for_green,
     wait_for_watermark,
@@ -25,19 +23,6 @@ from history_support import (
 BULK_COUNT = 200
 MAX_DELAY_SECONDS = 10
 OBSERVATION_SECONDS = 60
-TITLE_MAPPING = {"type": "text", "fields": {f"copy{number}": {"type": "text"} for number in range(12)}}
-
-
-def send_text_bulk(url: str, bulk_number: int) -> None:
-    body = "".join(
-        f'{{"index":{{"_id":"{bulk_number}-{i}"}}}}\n{json.dumps({"title": os.urandom(400).hex(" ", 2)})}\n'
-        for i in range(200)
-    )
-    require_condition(
-        lambda: send_request("POST", f"{url}/listings/_bulk?filter_path=errors", body).body == {"errors": False},
-        120,
-        f"bulk {bulk_number} without errors",
-    )
 
 
 def reproduce() -> list[str]:

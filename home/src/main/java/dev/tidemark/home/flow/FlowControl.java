@@ -42,6 +42,9 @@ public final class FlowControl {
     /** By region and node. */
     private final Map<String, Map<String, RegionRateLimit>> secondCopyLimits = new LinkedHashMap<>();
 
+    /** By region: the limit of its link and of the shards that its read point has not passed. */
+    private final Map<String, RegionRateLimit> pointLimits = new LinkedHashMap<>();
+
     private final Set<String> unreportedRegions = new HashSet<>();
 
     private final Map<String, Long> drainedSeqNosByRegion = new LinkedHashMap<>();
@@ -100,6 +103,17 @@ public final class FlowControl {
                 .computeIfAbsent(node, _ -> createLimit(writeRate))
                 .updateProgress(measureProgress(seqNo), writeRate));
         refillBudget();
+    }
+
+    /**
+     * Takes the position that a region's link has delivered, and that every shard at or past its read point has applied. Their indexes must
+     * stay current while a shard that the point has passed makes the region count as recovering or impaired.
+     */
+    public void updateShardsAtPoint(String region, long drainedSeqNo) {
+        double writeRate = measureWriteRate(loop.getNanoTime());
+        pointLimits
+                .computeIfAbsent(region, _ -> createLimit(writeRate))
+                .updateProgress(measureProgress(drainedSeqNo), writeRate);
     }
 
     private RegionRateLimit createLimit(double writeRate) {
@@ -177,8 +191,14 @@ public final class FlowControl {
         double limit = unreportedRegions.isEmpty()
                 ? Double.POSITIVE_INFINITY
                 : RegionRateLimit.computeSilenceLimit(time, reportTimeout, initialRate);
-        for (RegionRateLimit regionLimit : regionLimits.values()) {
-            limit = Math.min(limit, regionLimit.getLimit(time));
+        for (Map.Entry<String, RegionRateLimit> entry : regionLimits.entrySet()) {
+            limit = Math.min(limit, entry.getValue().getLimit(time));
+            RegionRateLimit pointLimit = pointLimits.get(entry.getKey());
+            if (pointLimit != null
+                    && pointLimit.getState(time).isBacklogBounded()
+                    && !entry.getValue().getState(time).isBacklogBounded()) {
+                limit = Math.min(limit, pointLimit.getLimit(time));
+            }
         }
         // The read point cannot move back to a second copy. But one with a fault delays no read, so it limits nothing.
         for (Map<String, RegionRateLimit> limitsByNode : secondCopyLimits.values()) {

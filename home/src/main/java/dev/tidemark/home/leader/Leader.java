@@ -223,10 +223,15 @@ final class Leader {
                     .ifPresent(next -> catalogService.changeCatalog(_ -> next));
             return;
         }
+        long syncedSeqNo = regions.getSyncedSeqNo(region);
+        long pointSeqNo =
+                regions.findRecentStatus(region).orElse(status).point().seqNo();
+        flowControl.updateShardsAtPoint(
+                region, Math.min(syncedSeqNo, regions.getAppliedSeqNo(region, catalog, pointSeqNo)));
         flowControl.updateRegion(
                 region,
-                regions.getSyncedSeqNo(region),
-                regions.getAppliedSeqNo(region, catalog),
+                syncedSeqNo,
+                regions.getAppliedSeqNo(region, catalog, 0),
                 regions.collectSecondCopySeqNos(region, catalog));
         planChange(region, () -> rebuilds.evaluateReport(status, editor))
                 .or(() -> planChange(region, () -> membership.evaluateReport(status, editor)))

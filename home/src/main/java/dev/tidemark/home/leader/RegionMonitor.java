@@ -99,9 +99,9 @@ final class RegionMonitor {
     /**
      * Returns the position that every serving shard has applied on its most advanced replica, so that one slow or
      * paused replica does not count. Neither does a shard that is being backfilled, is opening, or has had no live
-     * replica for as long as makes a region unreachable.
+     * replica for as long as makes a region unreachable, nor one before {@code minSeqNo}.
      */
-    long getAppliedSeqNo(String region, Catalog catalog) {
+    long getAppliedSeqNo(String region, Catalog catalog, long minSeqNo) {
         long nowNanos = loop.getNanoTime();
         Map<ShardId, ShardPosition> positions = shardPositionsByRegion.computeIfAbsent(region, _ -> new HashMap<>());
         collectShardPositions(region, catalog)
@@ -113,7 +113,7 @@ final class RegionMonitor {
                         || nowNanos - entry.getValue().nanoTime() > unreachableTimeout.toNanos());
         return positions.values().stream()
                 .map(ShardPosition::seqNo)
-                .filter(seqNo -> seqNo > 0)
+                .filter(seqNo -> seqNo > 0 && seqNo >= minSeqNo)
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 

@@ -52,6 +52,7 @@ class FlowControlTest {
     /** A replica reports each record. A link, or a replica of release 0.2.0, advances by whole ticks. */
     private boolean reportsEachRecord;
 
+    private boolean reportsPoint;
     private List<ReplicaStatus> openingReplicas = List.of();
     private Map<Long, Double> applyCostsByIndexId = Map.of();
     private int receivedBatchCount;
@@ -557,6 +558,24 @@ class FlowControlTest {
         assertThat(maxLagMs).isLessThan(3_000);
     }
 
+    @Test
+    void limitsABulkLoadWhileTheOnlyCopyOfAnotherIndexReplaysBehindThePoint() {
+        ShardId replayingShard =
+                new ShardId(home.createIndex("replaying", "").catalog().seqNo(), 1, 0);
+        reportsPoint = true;
+        regionCapacity = 1_500;
+        runLoad(500, 15);
+        openingReplicas = List.of(new ReplicaStatus(
+                replayingShard, ReplicaStatus.State.FOLLOWING, List.of(), replayingShard.indexId(), 0, 0, 0, 0, null));
+        runLoad(500, 1);
+        savedCount = 0;
+        startBulkLoaders(4, Collections.nCopies(200, createIndexWrite("a", "{}")));
+        runLoad(0, 10);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+        assertThat(savedCount).isGreaterThan(1_500 * 10 * 85 / 100);
+    }
+
     private void startBulkLoaders(int loaderCount, List<WriteOperation> operations) {
         for (int loader = 0; loader < loaderCount; loader++) {
             sendWrites(operations, () -> startBulkLoaders(1, operations));
@@ -648,8 +667,9 @@ class FlowControlTest {
                 List.of(createReplica(0)),
                 "eu-3",
                 openingReplicas);
+        Tick point = reportsPoint ? new Tick(reportedSeqNo, 0, 0) : Tick.ZERO;
         return new RegionReport(new RegionStatus(
-                "eu", "eu-1", Tick.ZERO, null, Map.of(), link, replicasReported ? replicas : Map.of(), List.of()));
+                "eu", "eu-1", point, null, Map.of(), link, replicasReported ? replicas : Map.of(), List.of()));
     }
 
     private ReplicaStatus createReplica(long appliedSeqNo) {
