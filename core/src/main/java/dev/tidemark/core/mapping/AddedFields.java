@@ -45,6 +45,7 @@ public record AddedFields(Schema served, Schema newer) {
                     && served.readsPath(field.getName())) {
                 receiverNames.removeAll(collectNames(servedField.copyTargets));
                 if (!MappingChanges.isSearchable(served, servedField)
+                        || !servedField.getTypeName().equals(field.getTypeName())
                         || servedField.findNarrowedParameter(field) != null) {
                     receiverNames.add(field.getName());
                 }

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.mapping.AddedFields;
@@ -11,6 +12,7 @@ import dev.tidemark.index.search.SearchDefinition;
 import dev.tidemark.index.search.SearchLimits;
 import dev.tidemark.index.search.query.QueryParser;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -34,9 +36,10 @@ record AddedFieldCheck(IndexMetadata index, Generation served) {
         if (!mayRefuseSearches()) {
             return Schema.of(served.layout());
         }
-        AddedFields addedFields = compareSchemas();
+        Generation newer = index.getNewestActiveGeneration();
+        AddedFields addedFields = compareSchemas(newer);
         return createRefusingSchema(
-                name -> addedFields.isForbiddenAddition(name) && CatalogEditor.mayViolateStrict(index, served));
+                newer, name -> addedFields.isForbiddenAddition(name) && CatalogEditor.mayViolateStrict(index, served));
     }
 
     /** Compiles each part of {@code body} that can treat a field as absent. A sort, {@code collapse} and {@code suggest} cannot. */
@@ -57,15 +60,29 @@ record AddedFieldCheck(IndexMetadata index, Generation served) {
         }
     }
 
-    /** A delete is final, so its {@code query} must miss no added value, whatever {@code dynamic} is. */
-    void checkDeletion(@Nullable JsonNode query, SearchLimits limits, long nowMillis) {
-        if (hasNewerMappings()) {
-            new QueryParser(
-                            createRefusingSchema(compareSchemas().createNameTest()),
-                            limits.maxNestingDepth(),
-                            nowMillis)
-                    .parseQuery(query);
-        }
+    /**
+     * A delete is final, so its {@code query} must miss no added value, whatever {@code dynamic} is. {@code homeCatalog} has the cutovers
+     * and rollbacks that were acknowledged before the request, and have yet to reach this region.
+     */
+    void checkDeletion(@Nullable JsonNode query, Catalog homeCatalog, SearchLimits limits, long nowMillis) {
+        Stream.concat(Stream.of(index), homeCatalog.findIndex(index.id()).stream())
+                .flatMap(metadata -> metadata.generations().stream()
+                        .filter(generation -> supersedesServedMappings(metadata, generation)))
+                .distinct()
+                .forEach(newer -> {
+                    Schema schema =
+                            createRefusingSchema(newer, compareSchemas(newer).createNameTest());
+                    new QueryParser(schema, limits.maxNestingDepth(), nowMillis).parseQuery(query);
+                });
+    }
+
+    /** Unlike a rebuild to which no region has switched, a rollback cannot be aborted. */
+    private boolean supersedesServedMappings(IndexMetadata metadata, Generation generation) {
+        return generation.publicNumber() > served.publicNumber()
+                && !generation.layout().mappingsJson().equals(served.layout().mappingsJson())
+                && (metadata.activeGenerations().containsValue(generation.number())
+                        || (generation.equals(metadata.getTargetGeneration())
+                                && metadata.isRollbackGeneration(generation.number())));
     }
 
     private boolean hasNewerMappings() {
@@ -75,19 +92,17 @@ record AddedFieldCheck(IndexMetadata index, Generation served) {
                         .equals(index.getNewestActiveGeneration().layout().mappingsJson());
     }
 
-    private AddedFields compareSchemas() {
-        return new AddedFields(
-                Schema.of(served.layout()),
-                Schema.of(index.getNewestActiveGeneration().layout()));
+    private AddedFields compareSchemas(Generation newer) {
+        return new AddedFields(Schema.of(served.layout()), Schema.of(newer.layout()));
     }
 
-    private Schema createRefusingSchema(Predicate<String> isRefused) {
+    private Schema createRefusingSchema(Generation newer, Predicate<String> isRefused) {
         return Schema.of(served.layout()).withNameCheck(name -> {
             if (isRefused.test(name)) {
                 throw new ApiException(
                         412,
                         "stale_region_exception",
-                        "generation " + index.getNewestActiveGeneration().publicNumber() + " of index [" + index.name()
+                        "generation " + newer.publicNumber() + " of index [" + index.name()
                                 + "] adds values of [" + name
                                 + "], which this region has not indexed, because it serves generation "
                                 + served.publicNumber()

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.gateway.http.Access;
@@ -100,7 +101,11 @@ public final class ReadOperations {
 
     /** Finds documents to delete, at the watermark of the first successful page of {@code snapshot}. Only that page needs to meet {@code demand}. */
     public CompletableFuture<ReadResponse> searchSnapshot(
-            SnapshotSearch snapshot, ObjectNode body, FreshnessDemand demand, LongConsumer memoryReserver) {
+            SnapshotSearch snapshot,
+            ObjectNode body,
+            Catalog homeCatalog,
+            FreshnessDemand demand,
+            LongConsumer memoryReserver) {
         return executeRead(
                         snapshot.isPinned() ? FreshnessDemand.NONE : demand,
                         memoryReserver,
@@ -108,7 +113,7 @@ public final class ReadOperations {
                         () -> new Read(snapshot.getIndexName(), (task, session) -> {
                             if (!snapshot.isPinned()) {
                                 AddedFieldCheck.createCheck(session, snapshot.getIndexName())
-                                        .checkDeletion(body.get("query"), limits, task.getNowMillis());
+                                        .checkDeletion(body.get("query"), homeCatalog, limits, task.getNowMillis());
                             }
                             return snapshot.openSession(task, session)
                                     .thenComposeAsync(

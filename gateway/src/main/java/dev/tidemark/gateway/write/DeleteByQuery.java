@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.gateway.http.RestRequest;
@@ -137,14 +138,19 @@ final class DeleteByQuery {
     }
 
     /** Returns the position of the last saved delete, or 0. */
-    CompletableFuture<Long> deleteMatches(FreshnessDemand demand, Executor workers) {
-        return deleteRemainingMatches(demand, workers).whenComplete((_, _) -> snapshot.closePoint());
+    CompletableFuture<Long> deleteMatches(Catalog homeCatalog, FreshnessDemand demand, Executor workers) {
+        return deleteRemainingMatches(homeCatalog, demand, workers).whenComplete((_, _) -> snapshot.closePoint());
     }
 
-    private CompletableFuture<Long> deleteRemainingMatches(FreshnessDemand demand, Executor workers) {
+    private CompletableFuture<Long> deleteRemainingMatches(
+            Catalog homeCatalog, FreshnessDemand demand, Executor workers) {
         long size = Math.min(pageSize, maxDeletedCount - deletedCount);
         search.put("size", size);
-        return readPage(demand, workers, System.nanoTime() + options.timeout().toNanos())
+        return readPage(
+                        homeCatalog,
+                        demand,
+                        workers,
+                        System.nanoTime() + options.timeout().toNanos())
                 .thenComposeAsync(
                         response -> {
                             JsonNode page = Json.MAPPER.readTree(response.body());
@@ -168,7 +174,7 @@ final class DeleteByQuery {
                                                                 && hits.size() == size
                                                                 && deletedCount < maxDeletedCount
                                                                 && !request.isDisconnected()
-                                                        ? deleteRemainingMatches(demand, workers)
+                                                        ? deleteRemainingMatches(homeCatalog, demand, workers)
                                                         : CompletableFuture.completedFuture(lastSeqNo);
                                             },
                                             workers);
@@ -177,16 +183,19 @@ final class DeleteByQuery {
     }
 
     /** Repeats a search that may succeed later. Before the first page, a 503 goes to the client, which has lost nothing. */
-    private CompletableFuture<ReadResponse> readPage(FreshnessDemand demand, Executor workers, long deadlineNanos) {
-        return reads.searchSnapshot(snapshot, search, demand, _ -> {}).thenCompose(response -> {
-            CompletableFuture<ReadResponse> result = CompletableFuture.completedFuture(response);
-            boolean retryable = response.status() == 429 || (response.status() == 503 && batchCount > 0);
-            return retryable && System.nanoTime() - deadlineNanos < 0 && !request.isDisconnected()
-                    ? result.thenComposeAsync(
-                            _ -> readPage(demand, workers, deadlineNanos),
-                            CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, workers))
-                    : result;
-        });
+    private CompletableFuture<ReadResponse> readPage(
+            Catalog homeCatalog, FreshnessDemand demand, Executor workers, long deadlineNanos) {
+        return reads.searchSnapshot(snapshot, search, homeCatalog, demand, _ -> {})
+                .thenCompose(response -> {
+                    CompletableFuture<ReadResponse> result = CompletableFuture.completedFuture(response);
+                    boolean retryable = response.status() == 429 || (response.status() == 503 && batchCount > 0);
+                    return retryable && System.nanoTime() - deadlineNanos < 0 && !request.isDisconnected()
+                            ? result.thenComposeAsync(
+                                    _ -> readPage(homeCatalog, demand, workers, deadlineNanos),
+                                    CompletableFuture.delayedExecutor(
+                                            RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, workers))
+                            : result;
+                });
     }
 
     private void checkPage(ReadResponse response, JsonNode page) {

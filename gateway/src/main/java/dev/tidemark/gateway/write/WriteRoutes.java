@@ -13,12 +13,15 @@ import dev.tidemark.gateway.http.LineCursor;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.gateway.search.ReadOperations;
+import dev.tidemark.home.api.GetCatalogRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.api.WriteSender;
+import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.HashMap;
@@ -37,6 +40,7 @@ public final class WriteRoutes {
     private static final Set<String> CONDITION_PARAMETERS =
             Set.of("version", "version_type", "if_seq_no", "if_primary_term", "if_max_seq_no");
 
+    private final HomeClient home;
     private final WriteForwarder forwarder;
     private final RegionWaiter waiter;
     private final ReadOperations reads;
@@ -53,6 +57,7 @@ public final class WriteRoutes {
         this.forwarder = new WriteForwarder(new WriteSender(context, home), context.loop(), defaultTimeout);
         this.limits = WriteItemBuilder.Limits.of(context.settings());
         this.loop = context.loop();
+        this.home = home;
         this.waiter = waiter;
         this.reads = reads;
         this.protocol = new ReadProtocol(context.settings());
@@ -149,8 +154,9 @@ public final class WriteRoutes {
         long startNanos = loop.getNanoTime();
         WriteOptions options = WriteOptions.parseOptions(request, defaultTimeout);
         DeleteByQuery operation = new DeleteByQuery(request, reads, forwarder, options, settings);
-        return operation
-                .deleteMatches(protocol.parseDemand(request), workers)
+        FreshnessDemand demand = protocol.parseDemand(request);
+        return home.callLeader(Lane.REQUEST, new GetCatalogRequest(), true, options.timeout())
+                .thenComposeAsync(current -> operation.deleteMatches(current.catalog(), demand, workers), workers)
                 .thenCompose(lastSeqNo -> lastSeqNo == 0 || options.refresh() == WriteOptions.Refresh.FALSE
                         ? CompletableFuture.completedFuture(false)
                         : request.cancelOnDisconnect(waiter.awaitSearchable(

@@ -126,6 +126,24 @@ class AddedFieldTest {
     }
 
     @Test
+    void refusesADeletionThatMissesTheValuesOfAWiderType() throws IOException {
+        index = new SmallIndex("", "'code': {'type': 'integer', 'ignore_malformed': true}", "{'code': 5000000000}");
+        index.fixture.beginRebuild("{'mappings': {'properties': {'code': {'type': 'long'}}}}", 2, true);
+        server = new SearchServer(index.fixture, directory);
+
+        assertStatus("_delete_by_query", negateQuery("{'exists': {'field': 'code'}}"), 412);
+    }
+
+    @Test
+    void refusesADeletionBeforeTheCutoverRecordReachesTheRegion() throws IOException {
+        startRegion("false", 2, false);
+        server.homeCatalog = index.fixture.getCatalog();
+        index.fixture.beginRebuild(NEWER_DEFINITION.replace("DYNAMIC", "false"), 1, false);
+
+        assertStatus("_delete_by_query", negateQuery(STATUS_QUERY), 412);
+    }
+
+    @Test
     void stillRefusesASearchOnceALaterMappingHidesAField() throws IOException {
         startRegion("strict", 1, false);
         index.fixture.beginRebuild(

@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiError;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord;
@@ -17,6 +18,7 @@ import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.ReadRoutes;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.gateway.write.WriteRoutes;
+import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.LeaderTimestamp;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
@@ -60,6 +62,8 @@ final class SearchServer implements HomeClient, AutoCloseable {
     /** The ids whose deletes get a version conflict. */
     final Set<String> changedIds = ConcurrentHashMap.newKeySet();
 
+    volatile Catalog homeCatalog;
+
     private final SearchFixture fixture;
     private final SecurityDirectory files;
     private final SocketFactory sockets;
@@ -71,6 +75,7 @@ final class SearchServer implements HomeClient, AutoCloseable {
 
     SearchServer(SearchFixture fixture, Path directory, HeapBudget heap) throws IOException {
         this.fixture = fixture;
+        homeCatalog = fixture.getCatalog();
         files = new SecurityDirectory(directory);
         CertificateAuthority.openAuthority(files, "cluster")
                 .issueCertificate("gateway", List.of("127.0.0.1"), Duration.ofDays(1));
@@ -131,7 +136,11 @@ final class SearchServer implements HomeClient, AutoCloseable {
     @Override
     public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
         return CompletableFuture.supplyAsync(
-                () -> request.getResponseType().cast(applyDeletes((WriteRequest) request)),
+                () -> request.getResponseType()
+                        .cast(
+                                request instanceof WriteRequest write
+                                        ? applyDeletes(write)
+                                        : new CatalogResponse(homeCatalog, 0)),
                 task -> Thread.ofPlatform().daemon().start(task));
     }
 
