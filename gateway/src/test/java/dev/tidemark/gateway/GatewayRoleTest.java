@@ -13,6 +13,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -26,6 +27,8 @@ import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.home.api.CatalogChangeRequest;
+import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.LeaderTimestamp;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
@@ -96,6 +99,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     private final BlockingQueue<HomeCall> homeCalls = new LinkedBlockingQueue<>();
     private final ThreadEventLoop loop = new ThreadEventLoop("gateway-test");
     private volatile Tick point = new Tick(5, 1, 1);
+    private volatile Catalog catalog = CATALOG;
     private volatile long lagMs = 100;
     private volatile Map<String, List<ReplicaStatus>> replicas = Map.of();
     private volatile List<String> unavailableNodes = List.of();
@@ -148,7 +152,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     public <T> CompletableFuture<ReadResult<T>> read(
             FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation) {
         return CompletableFuture.completedFuture(new ReadResult.Failure<>(
-                new ReadPoint("eu", point, CATALOG, lagMs, false),
+                new ReadPoint("eu", point, catalog, lagMs, false),
                 new ApiException(412, "stale_region_exception", demand.toString())));
     }
 
@@ -229,6 +233,30 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         connection.sendRequest("PUT /items/_doc/1?if_max_seq_no=0", "{}");
         assertThat(connection.readResponse().getText()).contains("400", "needs a leader of release");
         assertThat(homeCalls).isEmpty();
+    }
+
+    @Test
+    void reportsTheFailedRebuildOfAMappingUpdate() throws Exception {
+        IndexMetadata index = CATALOG.getIndex("items");
+        String mappings = "{\"dynamic\":\"strict\"}";
+        Generation target =
+                new Generation(2, 2, new Layout(1, 1, false, mappings, mappings), Generation.Source.HOME, Map.of());
+        Catalog begun =
+                CATALOG.replaceIndex(index.withGenerations(List.of(GENERATION, target), Map.of("eu", 1), null), 2);
+        Rebuild failed = new Rebuild(
+                2, Rebuild.State.FAILED, false, List.of(), "document [7] does not fit", List.of(), null, 0, Map.of());
+        catalog = CATALOG.replaceIndex(index.withGenerations(List.of(GENERATION), Map.of("eu", 1), failed), 3);
+
+        connection.sendRequest("PUT /items/_mapping?timeout=20s", mappings);
+        homeCalls.take().response().complete(new CatalogResponse(CATALOG, 1));
+        homeCalls
+                .take()
+                .response()
+                .complete(new CatalogChangeRequest.Result(new CatalogResponse(begun, 2), null, TIMESTAMP));
+
+        Response response = connection.readResponse();
+        assertThat(response.status()).isEqualTo(400);
+        assertThat(response.getText()).contains("document [7] does not fit");
     }
 
     @Test
