@@ -65,6 +65,19 @@ class SearchBudgetsTest {
     }
 
     @Test
+    void limitsTheFieldsThatPatternsSelect() throws IOException {
+        try (SmallIndex index =
+                new SmallIndex("", joinTexts(500, i -> "'f" + i + "': {'type': 'text'}"), "{'f1': 'a'}")) {
+            assertThat(index.searchIds("{'exists': {'field': 'f*'}}")).hasSize(1);
+            for (String clause : List.of("{'exists': {'field': 'f*'}}", "{'multi_match': {'query': ''}}")) {
+                index.assertRefused(
+                        "{'query': {'bool': {'should': [" + joinTexts(70, _ -> clause) + "]}}}",
+                        "more than 32768 selected fields");
+            }
+        }
+    }
+
+    @Test
     void sharesOneAnalysisBudgetAmongNormalizedValuesAndAmongSuggesters() throws IOException {
         String text = "<?".repeat(400);
         try (SmallIndex index = new SmallIndex(

@@ -12,6 +12,7 @@ final class QueryBudget {
 
     private static final int MAX_TEXT_LENGTH = 1 << 20;
     private static final int MAX_VALUE_COUNT = 1 << 20;
+    private static final int MAX_SELECTED_FIELD_COUNT = 1 << 15;
 
     /** Lucene compiles prefixes and term ranges to automata, which take up to 1 KiB of heap per byte. */
     private static final int MAX_AUTOMATON_BYTES = 32 << 10;
@@ -25,6 +26,7 @@ final class QueryBudget {
     private long termCount;
     private long textLength;
     private long valueCount;
+    private long selectedFieldCount;
     private long automatonBytes;
     private long fuzzyBytes;
 
@@ -56,6 +58,15 @@ final class QueryBudget {
     void addValues(int count) {
         valueCount += count;
         checkTotal(valueCount, MAX_VALUE_COUNT, "the [terms] and [ids] queries", "values");
+    }
+
+    void addSelectedFields(int count) {
+        selectedFieldCount += count;
+        checkTotal(
+                selectedFieldCount,
+                MAX_SELECTED_FIELD_COUNT,
+                "the [exists] queries and [fields] lists",
+                "selected fields");
     }
 
     void addAutomatonTerm(BytesRef term) {

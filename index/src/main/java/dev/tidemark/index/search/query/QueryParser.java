@@ -316,6 +316,7 @@ public final class QueryParser {
         String objectPrefix = name + ".";
         for (FieldMapping field : schema.getFields()) {
             if (pattern.matchesText(field.getName()) || field.getName().startsWith(objectPrefix)) {
+                fieldQueries.budget.addSelectedFields(1);
                 disjunction.add(FieldQueries.createExistsQuery(field), Occur.SHOULD);
             }
         }

@@ -126,6 +126,7 @@ final class TextQueries {
                 .patterns
                 .listFields(schema, pattern, TextQueries::acceptsText)
                 .forEach(field -> boosts.merge(field, boost, (first, second) -> first * second)));
+        fieldQueries.budget.addSelectedFields(boosts.size());
         return boosts;
     }
 
