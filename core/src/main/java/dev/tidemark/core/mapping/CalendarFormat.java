@@ -136,7 +136,10 @@ final class CalendarFormat implements DateFormat.Alternative {
             if ((zone == null && zoneRequired) || findLostLetter(fields, time) != null) {
                 return null;
             }
-            return time.atZone(zone == null ? defaultZone : zone).toInstant().toEpochMilli();
+            // If a local time occurs twice in defaultZone, OpenSearch prefers the offset 0 to the earlier occurrence.
+            ZonedDateTime zonedTime =
+                    zone == null ? ZonedDateTime.ofLocal(time, defaultZone, ZoneOffset.UTC) : time.atZone(zone);
+            return zonedTime.toInstant().toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             return null;
         }

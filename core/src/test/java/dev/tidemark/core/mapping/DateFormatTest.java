@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.Locale;
@@ -21,6 +22,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DateFormatTest {
+    @ParameterizedTest
+    @CsvSource({"Europe/London, 01:30, 01:30", "Antarctica/Troll, 01:30, 01:30", "Europe/Berlin, 02:30, 00:30"})
+    void prefersOffsetZeroForARepeatedLocalTime(String zone, String localTime, String expectedUtcTime) {
+        assertThat(DateFormat.DEFAULT.parseMillis("2024-10-27T" + localTime, false, ZoneId.of(zone)))
+                .isEqualTo(
+                        Instant.parse("2024-10-27T" + expectedUtcTime + ":00Z").toEpochMilli());
+    }
+
     /** A numeric offset takes the general parser. Every field is sometimes out of range. */
     @Property
     void parsesUtcTimestampsAsTheGeneralParserDoes(@ForAll long seed, @ForAll boolean withMillis) {

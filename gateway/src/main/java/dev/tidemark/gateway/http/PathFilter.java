@@ -95,16 +95,6 @@ final class PathFilter extends TokenFilter {
     }
 
     @Override
-    public boolean includeEmptyArray(boolean contentsFiltered) {
-        return !inclusive && !contentsFiltered;
-    }
-
-    @Override
-    public boolean includeEmptyObject(boolean contentsFiltered) {
-        return !inclusive && !contentsFiltered;
-    }
-
-    @Override
     protected boolean _includeScalar() {
         return !inclusive;
     }
