@@ -23,7 +23,7 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
 
     /** A client that has disconnected may go on to other changes, so its {@code change} is not sent any more. */
     CompletableFuture<CatalogResponse> callOnce(RestRequest request, CatalogChange change) {
-        return callOnce(request, change, changeSender.recordArrival());
+        return callOnce(request, change, changeSender.recordArrival(request.readSocketDelay()));
     }
 
     CompletableFuture<CatalogResponse> callOnce(

@@ -112,7 +112,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         if (message instanceof HttpRequest head) {
-            HttpExchange opened = new HttpExchange(environment, head, context.executor());
+            HttpExchange opened = new HttpExchange(environment, head, context.channel());
             receiving = opened;
             authenticated |= opened.isAuthenticated();
             exchanges.add(opened);

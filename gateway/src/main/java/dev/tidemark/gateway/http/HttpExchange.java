@@ -2,10 +2,10 @@ package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
@@ -56,7 +56,7 @@ final class HttpExchange {
 
     private final Environment environment;
     private final HttpRequest head;
-    private final EventExecutor ioThread;
+    private final Channel channel;
     private final AtomicReference<Duration> filterTimeout;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<RestResponse> response = new CompletableFuture<>();
@@ -70,8 +70,8 @@ final class HttpExchange {
     private boolean received;
     private boolean authenticated;
 
-    HttpExchange(Environment environment, HttpRequest head, EventExecutor ioThread) {
-        this.ioThread = ioThread;
+    HttpExchange(Environment environment, HttpRequest head, Channel channel) {
+        this.channel = channel;
         this.environment = environment;
         this.head = head;
         filterTimeout = new AtomicReference<>(environment.filterTimeout());
@@ -285,7 +285,7 @@ final class HttpExchange {
                 body.toByteArray(),
                 admitted.reservation(),
                 disconnection,
-                ioThread,
+                channel,
                 filterTimeout);
         return admitted.route().handler().handleRequest(request);
     }

@@ -3,8 +3,9 @@ package dev.tidemark.gateway.http;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.transport.netty.Sockets;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ public final class RestRequest {
     private final byte[] body;
     private final RequestBudget.Reservation reservation;
     private final CompletableFuture<Void> disconnection;
-    private final EventExecutor ioThread;
+    private final Channel channel;
     private final AtomicReference<Duration> filterTimeout;
 
     RestRequest(
@@ -40,7 +41,7 @@ public final class RestRequest {
             byte[] body,
             RequestBudget.Reservation reservation,
             CompletableFuture<Void> disconnection,
-            EventExecutor ioThread,
+            Channel channel,
             AtomicReference<Duration> filterTimeout) {
         this.filterTimeout = filterTimeout;
         this.accessControl = accessControl;
@@ -50,7 +51,7 @@ public final class RestRequest {
         this.body = body;
         this.reservation = reservation;
         this.disconnection = disconnection;
-        this.ioThread = ioThread;
+        this.channel = channel;
     }
 
     /** Returns the value of a path variable of the route, such as {@code "{id}"}, or null if the route lacks it. */
@@ -209,14 +210,22 @@ public final class RestRequest {
     public CompletableFuture<Void> confirmConnection() {
         CompletableFuture<Void> polled = new CompletableFuture<>();
         // Netty polls its sockets between a task and any task that this one schedules.
-        ioThread.execute(() -> {
-            var _ = ioThread.schedule(() -> polled.complete(null), 1, TimeUnit.MILLISECONDS);
+        channel.eventLoop().execute(() -> {
+            var _ = channel.eventLoop().schedule(() -> polled.complete(null), 1, TimeUnit.MILLISECONDS);
         });
         return polled.thenRun(() -> {
             if (isDisconnected()) {
                 throw ApiException.unavailable("the connection is closed");
             }
         });
+    }
+
+    /**
+     * Returns the time since the request reached its socket, which includes a pause of this process. For a pipelined request it starts at the
+     * previous response, whose effect the client expects it to see.
+     */
+    public Duration readSocketDelay() {
+        return Sockets.readIdleDuration(channel);
     }
 
     /** Sets the time within which {@code filter_path} must be applied to the response. */

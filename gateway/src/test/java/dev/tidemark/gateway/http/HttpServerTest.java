@@ -20,6 +20,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -35,6 +36,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +46,7 @@ class HttpServerTest {
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private final BlockingQueue<CompletableFuture<RestResponse>> heldResponses = new LinkedBlockingQueue<>();
     private final BlockingQueue<Boolean> confirmations = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Duration> socketDelays = new LinkedBlockingQueue<>();
     private HttpServer server;
     private RawConnection connection;
 
@@ -62,6 +65,7 @@ class HttpServerTest {
             CompletableFuture<RestResponse> resumed = new CompletableFuture<>();
             heldResponses.add(resumed);
             RestResponse response = resumed.join();
+            socketDelays.add(request.readSocketDelay());
             return request.confirmConnection()
                     .whenComplete((_, failure) -> confirmations.add(failure == null))
                     .thenApply(_ -> response);
@@ -149,6 +153,18 @@ class HttpServerTest {
         assertThat(confirmations.take()).isEqualTo(open);
     }
 
+    @Test
+    @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
+    void measuresTheDelayOfARequestWhileTheIoThreadIsBlocked() throws Exception {
+        startServer(Map.of());
+        connection.sendRequest("POST /_confirm", "");
+        CompletableFuture<RestResponse> resumed = heldResponses.take();
+        Thread.sleep(300);
+        resumed.complete(createResponse("1"));
+
+        assertThat(socketDelays.take()).isGreaterThan(Duration.ofMillis(200));
+    }
+
     private double readGauge(String name) {
         return metrics.get("tidemark.http." + name).gauge().value();
     }
@@ -193,6 +209,7 @@ class HttpServerTest {
             t*k,empty          | {"took":1.10,"empty":[]}
             -items             | {"took":1.10,"empty":[]}
             items,-**.error    | {"items":[{"index":{"id":"a"}},{"delete":{"id":"b"}}]}
+            -items,-empty.id   | {"took":1.10}
             absent             | {}
             """)
     void filtersResponses(String filterPath, String expected) throws IOException {

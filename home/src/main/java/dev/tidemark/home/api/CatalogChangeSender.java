@@ -27,6 +27,9 @@ public final class CatalogChangeSender {
     /** A slower response makes the change appear older than it is, so that home may refuse it for a new index. */
     private static final Duration MAX_RESPONSE_DELAY = Duration.ofMillis(500);
 
+    /** A shorter wait in the socket is ordinary scheduling, and its measurement has the resolution of the kernel's timer. */
+    private static final Duration MIN_SOCKET_DELAY = Duration.ofMillis(250);
+
     /** When a client's request reached this node, and a position that was committed before. */
     public record Arrival(long knownSeqNo, long nanoTime) {}
 
@@ -53,6 +56,13 @@ public final class CatalogChangeSender {
 
     public Arrival recordArrival() {
         return new Arrival(context.membership().getSnapshot().seqNo(), loop.getNanoTime());
+    }
+
+    /** For a request that reached its socket {@code socketDelay} ago. This node may have learned later positions meanwhile. */
+    public Arrival recordArrival(Duration socketDelay) {
+        return socketDelay.compareTo(MIN_SOCKET_DELAY) < 0
+                ? recordArrival()
+                : new Arrival(0, loop.getNanoTime() - socketDelay.toNanos());
     }
 
     /** For a change that the gateway has derived from a request that arrived earlier. Its {@code timeout} began then. For {@code ifMaxSeqNo}, see {@link CatalogChangeRequest}. */

@@ -20,6 +20,7 @@ import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Selects Netty's epoll transport where it is available, and NIO elsewhere. */
@@ -68,6 +69,12 @@ public final class Sockets {
     static double readRoundTripSeconds(Channel channel) {
         EpollTcpInfo info = readTcpInfo(channel);
         return info == null ? 0 : info.rtt() / 1e6;
+    }
+
+    /** Returns the time since the kernel last received or sent data on {@code channel}, or zero if that is unknown. */
+    public static Duration readIdleDuration(Channel channel) {
+        EpollTcpInfo info = readTcpInfo(channel);
+        return Duration.ofMillis(info == null ? 0 : Math.min(info.lastDataRecv(), info.lastDataSent()));
     }
 
     /**
