@@ -1,8 +1,9 @@
 """WR-18: another client's expensive request delays single writes through the same gateway. Arguments select cases.
 
 document: a write shares its request to home with a document whose analysis takes seconds.
+update: it shares that request with a small update of such a document.
 aggregations: a transport thread decodes the results of 1,000 sub-aggregations in 1,900 buckets.
---control sends the document through another gateway, and asks for one sub-aggregation.
+--control sends the document or the update through another gateway, and asks for one sub-aggregation.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -44,6 +45,13 @@ def write_expensive_documents(cluster: StressCluster) -> str:
     return measure_writes(cluster, "other", url, {"sizes": ["x"] * 190_000})
 
 
+def update_expensive_document(cluster: StressCluster) -> str:
+    create_index(cluster.get_url(), "pages", {"sizes": {"type": "date", "ignore_malformed": True}})
+    load_documents(cluster.get_url(), "pages", [{"sizes": ["x"] * 42_000}])
+    url = f"{cluster.get_url(gateway_index=int(IS_CONTROL))}/pages/_update/0"
+    return measure_writes(cluster, "third", url, {"doc": {"price": 1}, "detect_noop": False})
+
+
 def aggregate_many_metrics(cluster: StressCluster) -> str:
     properties = {"seller": {"type": "long"}, "price": {"type": "double"}}
     create_index(cluster.get_url(), "prices", properties, {"number_of_shards": 3, "number_of_replicas": 0})
@@ -53,4 +61,12 @@ def aggregate_many_metrics(cluster: StressCluster) -> str:
     return measure_writes(cluster, "another", f"{cluster.get_url()}/prices/_search", body)
 
 
-run_reproduction(lambda: run_cases({"document": write_expensive_documents, "aggregations": aggregate_many_metrics}))
+run_reproduction(
+    lambda: run_cases(
+        {
+            "document": write_expensive_documents,
+            "update": update_expensive_document,
+            "aggregations": aggregate_many_metrics,
+        }
+    )
+)

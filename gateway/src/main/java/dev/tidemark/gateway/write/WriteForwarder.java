@@ -55,9 +55,13 @@ final class WriteForwarder {
     }
 
     CompletableFuture<List<WriteResult>> sendOperations(List<WriteOperation> operations, WriteOptions options) {
-        return sender.sendRequest(new WriteRequest(operations, options.forcesRefresh()), options.timeout())
-                .exceptionally(failure ->
-                        Collections.nCopies(operations.size(), WriteResult.ofFailure(classifyFailure(failure))));
+        return sendRequest(new WriteRequest(operations, options.forcesRefresh()), options.timeout());
+    }
+
+    private CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, Duration timeout) {
+        return sender.sendRequest(request, timeout)
+                .exceptionally(failure -> Collections.nCopies(
+                        request.operations().size(), WriteResult.ofFailure(classifyFailure(failure))));
     }
 
     /** Returns the epoch of the latest response, which identifies the history of the positions returned so far. */
@@ -124,10 +128,18 @@ final class WriteForwarder {
     }
 
     private void sendGroup(Group group) {
-        sendOperations(group.operations, new WriteOptions(WriteOptions.Refresh.FALSE, defaultTimeout))
+        long startNanos = loop.getNanoTime();
+        sendRequest(new WriteRequest(group.operations, false, group.operations.size() > 1, null), defaultTimeout)
                 .thenAccept(results -> {
                     for (int i = 0; i < results.size(); i++) {
-                        group.results.get(i).complete(results.get(i));
+                        CompletableFuture<WriteResult> result = group.results.get(i);
+                        if (results.get(i).equals(WriteResult.SEPARATE_REQUEST_REQUIRED)) {
+                            Duration remainingTimeout = defaultTimeout.minusNanos(loop.getNanoTime() - startNanos);
+                            sendRequest(new WriteRequest(List.of(group.operations.get(i))), remainingTimeout)
+                                    .thenAccept(separateResults -> result.complete(separateResults.getFirst()));
+                        } else {
+                            result.complete(results.get(i));
+                        }
                     }
                 });
     }

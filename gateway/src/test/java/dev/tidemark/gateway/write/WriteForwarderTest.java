@@ -32,6 +32,21 @@ class WriteForwarderTest implements HomeClient {
 
     @Test
     void sendsALargeDocumentApartFromOtherSingleWrites() {
+        sendWrites("first", "second", "large", "third");
+
+        assertThat(idsByRequest)
+                .containsExactlyInAnyOrder(List.of("first"), List.of("large"), List.of("second", "third"));
+    }
+
+    @Test
+    void repeatsAnExpensiveWriteAlone() {
+        assertThat(sendWrites("first", "expensive", "second")).containsExactly(201, 201, 201);
+        assertThat(idsByRequest)
+                .containsExactly(List.of("first"), List.of("expensive", "second"), List.of("expensive"));
+    }
+
+    /** Returns the HTTP status of each write. */
+    private List<Integer> sendWrites(String... ids) {
         Simulation simulation = new Simulation(1);
         Topology topology = new Topology(
                 "us", List.of(new NodeSpec("eu-1", "eu", List.of(Role.GATEWAY), "127.0.0.1", 1, 0, 0, Map.of())));
@@ -39,16 +54,17 @@ class WriteForwarderTest implements HomeClient {
                 new SimulatedNetwork(simulation, topology).startRole("eu-1", Role.GATEWAY, Settings.DEFAULTS);
         WriteForwarder forwarder = new WriteForwarder(new WriteSender(context, this), context.loop(), TIMEOUT);
 
-        for (String id : List.of("first", "second", "large", "third")) {
+        List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        for (String id : ids) {
             byte[] body = new byte[id.equals("large") ? 10_000 : 1000];
-            var _ = forwarder.sendOperation(
+            results.add(forwarder.sendOperation(
                     new WriteOperation(WriteOperation.Type.INDEX, "items", id, body, null),
-                    new WriteOptions(WriteOptions.Refresh.FALSE, TIMEOUT));
+                    new WriteOptions(WriteOptions.Refresh.FALSE, TIMEOUT)));
         }
         simulation.runFor(Duration.ofSeconds(1));
-
-        assertThat(idsByRequest)
-                .containsExactlyInAnyOrder(List.of("first"), List.of("large"), List.of("second", "third"));
+        return results.stream()
+                .map(result -> result.resultNow().getHttpStatus())
+                .toList();
     }
 
     @Override
@@ -59,7 +75,9 @@ class WriteForwarderTest implements HomeClient {
             idsByRequest.add(ids);
         }
         List<WriteResult> results = ids.stream()
-                .map(_ -> new WriteResult(WriteResult.Outcome.CREATED, 1, 1, null))
+                .map(id -> id.equals("expensive") && ((WriteRequest) request).coalesced()
+                        ? WriteResult.SEPARATE_REQUEST_REQUIRED
+                        : new WriteResult(WriteResult.Outcome.CREATED, 1, 1, null))
                 .toList();
         return CompletableFuture.completedFuture(
                 request.getResponseType().cast(new WriteResponse(results, new LeaderTimestamp(1, 0, 0))));

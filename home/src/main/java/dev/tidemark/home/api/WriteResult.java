@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record WriteResult(
         Outcome outcome, long version, long seqNo, @Nullable ApiError error) {
+    /** Only for a {@link WriteRequest#coalesced} request, whose sender repeats the operation alone. */
+    public static final WriteResult SEPARATE_REQUEST_REQUIRED = ofFailure(new ApiError(
+            429, "separate_request_required_exception", "the write is too expensive for a coalesced request"));
+
     /** Except for {@code FAILED}, the lower-case name is the API's {@code result}. */
     public enum Outcome {
         CREATED,

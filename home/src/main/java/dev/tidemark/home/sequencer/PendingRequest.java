@@ -30,6 +30,7 @@ final class PendingRequest {
 
     private final List<WriteOperation> operations;
     private final boolean tickRequested;
+    private final boolean coalesced;
     private final WriteDelivery delivery;
     private final long arrivalNanos;
     private final WriteResult[] results;
@@ -50,6 +51,7 @@ final class PendingRequest {
         this.delivery = delivery;
         operations = request.operations();
         tickRequested = request.tickRequested();
+        coalesced = request.coalesced();
         this.arrivalNanos = arrivalNanos;
         results = committedResults.toArray(new WriteResult[operations.size()]);
         takenCount = committedResults.size();
@@ -64,6 +66,10 @@ final class PendingRequest {
 
     boolean isTickRequested() {
         return tickRequested;
+    }
+
+    boolean isCoalesced() {
+        return coalesced;
     }
 
     long getArrivalNanos() {

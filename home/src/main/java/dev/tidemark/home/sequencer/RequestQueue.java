@@ -59,6 +59,12 @@ final class RequestQueue {
                 || request.hasTimedOut()) {
             return;
         }
+        requeueItemsAfter(sequenced, recordBytes);
+    }
+
+    /** Returns the items after {@code sequenced} from the slices to the queue, and expects each to emit {@code recordBytes}. */
+    void requeueItemsAfter(Item sequenced, int recordBytes) {
+        PendingRequest request = sequenced.request();
         removeRequest(request);
         request.withdrawItemsAfter(sequenced, recordBytes);
         if (request.getUntakenCount() > 0) {

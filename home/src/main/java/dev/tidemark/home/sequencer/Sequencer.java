@@ -278,12 +278,12 @@ public final class Sequencer {
         switch (resolution) {
             case Resolution.Unchanged(WriteResult result) -> completeItem(item, result);
             case Resolution.Deferred _ ->
-                suspendRequest(item, operations -> runDeferredChecks(item.request(), operations));
+                deferExpensiveWrite(item, operations -> runDeferredChecks(item.request(), operations));
             case Resolution.StoreFailed _ ->
                 suspendRequest(item, _ -> term.loop().schedule(STORE_RETRY_DELAY, () -> resumeRequest(item.request())));
             case Resolution.Changed change
             when change.cost().excessStepCount() > 0 && !flowControl.admitsExcessSteps() ->
-                suspendRequest(item, _ -> awaitAnalysisWindow(item.request()));
+                deferExpensiveWrite(item, _ -> awaitAnalysisWindow(item.request()));
             case Resolution.Changed change -> {
                 WriteCondition condition = item.getOperation().condition();
                 proposer.prepareWrite(change.key().indexId(), condition != null && condition.restoresLostWrite());
@@ -304,6 +304,16 @@ public final class Sequencer {
                 queue.updateExpectedRecordBytes(item, change.cost().weightedBytes());
                 completeItem(item, result);
             }
+        }
+    }
+
+    /** The other writes of a coalesced request must not wait for {@code item}, so it returns to its sender. */
+    private void deferExpensiveWrite(Item item, Consumer<List<WriteOperation>> resumer) {
+        if (item.request().isCoalesced() && !item.request().hasTimedOut()) {
+            queue.requeueItemsAfter(item, 0);
+            completeItem(item, WriteResult.SEPARATE_REQUEST_REQUIRED);
+        } else {
+            suspendRequest(item, resumer);
         }
     }
 

@@ -45,6 +45,25 @@ class ExpensiveWriteTest {
                 .isLessThan(home.awaitResponse(slow).results().getFirst().seqNo());
     }
 
+    @Test
+    void returnsTheExpensiveWritesOfACoalescedRequestUnsaved() {
+        home.createIndex(Writes.INDEX_NAME, TRIGRAM_DEFINITION);
+        home.write(Writes.createIndexWrite("slow", "{'t': '" + SLOW_TEXT + "'}"));
+        WriteOperation update = Writes.createUpdate("slow", "{'doc': {'price': 1}}");
+        List<WriteOperation> operations = List.of(
+                Writes.createIndexWrite("a", "{}"),
+                update,
+                Writes.createIndexWrite("b", "{}"),
+                Writes.createIndexWrite("c", "{'t': '" + SLOW_TEXT + "'}"));
+
+        List<WriteResult> results =
+                home.call(new WriteRequest(operations, false, true, null)).results();
+
+        assertThat(results).extracting(WriteResult::getHttpStatus).containsExactly(201, 429, 201, 429);
+        assertThat(results.get(1)).isEqualTo(WriteResult.SEPARATE_REQUEST_REQUIRED);
+        assertThat(home.write(update).getFirst().outcome()).isEqualTo(WriteResult.Outcome.UPDATED);
+    }
+
     @Property(tries = 5)
     void keepsTheOrderOfARequestWithSlowItems(@ForAll long seed) {
         home = new SimulatedHome(seed, Map.of());
