@@ -18,3 +18,6 @@ which alone covers the page size.
 **Cost.** Not measured.
 
 **Tried or considered in vain.** `DecimalNode.serialize` is final, so the notation is kept by a subclass of `BigDecimal`.
+
+**Lead: line breaks.** They do become spaces, but no name or value changes. A raw line break in a string or a name, and a `//` comment, get 400 (six requests to real
+processes), so a saved one lies between tokens. Keeping it would need one request for each such row, because a bulk line cannot hold it either.

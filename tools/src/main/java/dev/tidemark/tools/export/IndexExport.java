@@ -148,7 +148,7 @@ public final class IndexExport {
     public String writeRows(Writer output, boolean allowsMissingDeletes) throws IOException {
         writeLine(output, Map.of(ExportHeader.PROPERTY_NAME, header));
         RelayDeletes logs = new RelayDeletes(gateway, region, header.index().id());
-        exportTail(logs, output);
+        exportTail(logs, output, allowsMissingDeletes);
         long lastMissingSeqNo = logs.scanRecords(
                 Math.max(header.afterSeqNo(), header.index().id()),
                 readPointSeqNo,
@@ -158,12 +158,7 @@ public final class IndexExport {
             String gap = "the relays' logs lack records through seq_no " + lastMissingSeqNo
                     + ", so an id that was both created and deleted"
                     + " between the backup and that position gets no delete, and can be created again";
-            if (lastMissingSeqNo > knownTombstonesSeqNo && !allowsMissingDeletes) {
-                throw new IOException(
-                        gap
-                                + "; start any relay that is down, use a later backup or another region, or accept that with --allow-missing-deletes");
-            }
-            log.accept(gap);
+            reportGap(gap, lastMissingSeqNo, allowsMissingDeletes);
             deriveDeletes(output);
         }
         if (header.index().id() <= readPointSeqNo) {
@@ -181,7 +176,7 @@ public final class IndexExport {
     }
 
     /** Exports the writes that no search shows. It scans twice, because a file must have only the last row of an id. */
-    private void exportTail(RelayDeletes logs, Writer output) throws IOException {
+    private void exportTail(RelayDeletes logs, Writer output, boolean allowsGap) throws IOException {
         long afterSeqNo = Math.max(header.afterSeqNo(), readPointSeqNo);
         long lastMissingSeqNo = logs.scanRecords(
                 afterSeqNo,
@@ -199,9 +194,20 @@ public final class IndexExport {
             throw new IOException(RELAY_FAILURE_MESSAGE);
         }
         if (lastMissingSeqNo > 0) {
-            log.accept("no running relay has some of the records between the read point " + readPointSeqNo
-                    + " and seq_no " + lastMissingSeqNo + "; another region may have them");
+            String gap = "the relays' logs lack records between the region's watermark " + readPointSeqNo
+                    + " and seq_no " + lastMissingSeqNo + ", so the file lacks those writes and deletes";
+            reportGap(gap, lastMissingSeqNo, allowsGap);
         }
+    }
+
+    /** Fails if home may lack the records through {@code lastMissingSeqNo}, unless {@code allowsGap}. */
+    private void reportGap(String description, long lastMissingSeqNo, boolean allowsGap) throws IOException {
+        if (lastMissingSeqNo > knownTombstonesSeqNo && !allowsGap) {
+            throw new IOException(
+                    description
+                            + "; start any relay that is down, use a later backup or another region, or accept that with --allow-missing-deletes");
+        }
+        log.accept(description);
     }
 
     private void exportRecord(DocumentRecord record, Writer output) throws IOException {

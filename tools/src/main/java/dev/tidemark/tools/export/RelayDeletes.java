@@ -12,7 +12,9 @@ import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
@@ -36,7 +38,7 @@ final class RelayDeletes {
     }
 
     /**
-     * Returns the region with the position and the epochs at the end of the longest log that continues it, and with that log's relay.
+     * Returns the region with the position and the epochs at the end of the longest log that continues it, and with each candidate that answers.
      *
      * @param log receives a message if some of {@code candidates} do not answer
      */
@@ -46,32 +48,36 @@ final class RelayDeletes {
                 responses.length,
                 responses.length,
                 index -> responses[index] = requestPage(candidates.get(index), region.watermark(), false));
-        RegionHistory end = region;
+        long endSeqNo = region.watermark();
+        List<History.Epoch> endEpochs = region.epochs();
+        Set<String> sourceRelays = new LinkedHashSet<>(relays);
         List<String> failedRelays = new ArrayList<>();
         for (int index = 0; index < responses.length; index++) {
-            DeletePage page = parsePage(responses[index]);
             if (!responses[index].isSuccessful()) {
                 failedRelays.add(candidates.get(index));
-            } else if (page != null && page.headSeqNo() > end.watermark()) {
-                List<String> sources = Stream.concat(relays.stream(), Stream.of(candidates.get(index)))
-                        .distinct()
-                        .toList();
-                end = new RegionHistory(
-                        region.name(),
-                        page.headSeqNo(),
-                        page.epochs(),
-                        region.homeEpochs(),
-                        sources,
-                        region.remoteRelays(),
-                        region.indexes(),
-                        region.changesByIndexId());
+                continue;
+            }
+            // A shorter log may have the records of a gap in the longest one.
+            sourceRelays.add(candidates.get(index));
+            DeletePage page = parsePage(responses[index]);
+            if (page != null && page.headSeqNo() > endSeqNo) {
+                endSeqNo = page.headSeqNo();
+                endEpochs = page.epochs();
             }
         }
         if (!failedRelays.isEmpty()) {
             log.accept(
                     "the relays " + failedRelays + " do not answer, so the file lacks any write that only they hold");
         }
-        return end;
+        return new RegionHistory(
+                region.name(),
+                endSeqNo,
+                endEpochs,
+                region.homeEpochs(),
+                List.copyOf(sourceRelays),
+                region.remoteRelays(),
+                region.indexes(),
+                region.changesByIndexId());
     }
 
     /** Passes the records through {@code lastSeqNo} to {@code consumer}. Returns the last position that no log has, or 0. */

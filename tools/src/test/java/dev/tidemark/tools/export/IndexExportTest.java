@@ -2,6 +2,7 @@ package dev.tidemark.tools.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.channel.relay.DeleteScan.DeletePage;
@@ -33,6 +34,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -50,10 +52,14 @@ class IndexExportTest {
     private static final long INDEX_ID = 1;
     private static final long BACKUP_SEQ_NO = 2;
     private static final long READ_POINT_SEQ_NO = 10;
+    private static final long GAP_END_SEQ_NO = 15;
     private static final long HEAD_SEQ_NO = 20;
 
     @TempDir
     static Path backupDirectory;
+
+    /** Replaces the default records of a relay after the read point. */
+    private final Map<String, DeletePage> tailPagesByRelay = new HashMap<>();
 
     @BeforeAll
     static void createBackup(@TempDir Path storeDirectory) {
@@ -88,6 +94,28 @@ class IndexExportTest {
     }
 
     @Test
+    void fillsAGapInTheLongestLogFromAShorterRemoteLog() throws IOException {
+        tailPagesByRelay.put("eu-1", createTailPage(GAP_END_SEQ_NO, HEAD_SEQ_NO, "after-gap"));
+        tailPagesByRelay.put("us-1", createTailPage(READ_POINT_SEQ_NO, GAP_END_SEQ_NO, "in-gap"));
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())))
+                .contains(
+                        "{'_id':'in-gap','_version':2,'_source':null}",
+                        "{'_id':'after-gap','_version':2,'_source':null}");
+    }
+
+    @Test
+    void failsIfEveryLogHasAGapAfterTheReadPoint() {
+        tailPagesByRelay.put("eu-1", createTailPage(GAP_END_SEQ_NO, HEAD_SEQ_NO, "after-gap"));
+        assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
+                .hasMessageContainingAll("watermark 10 and seq_no 15", "--allow-missing-deletes");
+    }
+
+    private static DeletePage createTailPage(long afterSeqNo, long headSeqNo, String deletedId) {
+        var delete = new DocumentRecord.Delete(headSeqNo, INDEX_ID, deletedId, 2);
+        return new DeletePage(HISTORY.epochs(), afterSeqNo, headSeqNo, headSeqNo, List.of(delete), List.of());
+    }
+
+    @Test
     void exportsTheDefinitionAtTheEndOfTheLog() throws IOException {
         assertThat(exportLines(createIndex(INDEX_ID, List.of("shop"))).getFirst())
                 .contains("'aliases':['shop']");
@@ -109,12 +137,12 @@ class IndexExportTest {
         return new ServedIndex(id, "items", aliases, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode());
     }
 
-    private static List<String> exportLines(ServedIndex headIndex) throws IOException {
+    private List<String> exportLines(ServedIndex headIndex) throws IOException {
         return exportLines(headIndex, "eu-1");
     }
 
     /** Returns the lines with single quotes. {@code headIndex} is the definition at the end of the log. */
-    private static List<String> exportLines(ServedIndex headIndex, String longestRelay) throws IOException {
+    private List<String> exportLines(ServedIndex headIndex, String longestRelay) throws IOException {
         HttpServer gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         gateway.createContext("/", exchange -> {
             String requestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
@@ -137,7 +165,7 @@ class IndexExportTest {
         }
     }
 
-    private static Object createResponse(URI uri, String requestBody, ServedIndex headIndex, String longestRelay) {
+    private Object createResponse(URI uri, String requestBody, ServedIndex headIndex, String longestRelay) {
         boolean hasTail = uri.getPath().contains(longestRelay);
         return switch (uri.getPath()) {
             case "/_history" ->
@@ -154,8 +182,16 @@ class IndexExportTest {
                 new PastIndexes(
                         HISTORY.epochs(),
                         hasTail && uri.getQuery().equals("at=" + HEAD_SEQ_NO) ? List.of(headIndex) : null);
-            case "/_history/eu-1/deletes", "/_history/us-1/deletes" ->
-                createLogPage(uri.getQuery(), headIndex.id(), hasTail);
+            case "/_history/eu-1/deletes", "/_history/us-1/deletes" -> {
+                DeletePage page = createLogPage(uri.getQuery(), headIndex.id(), hasTail);
+                long afterSeqNo = Long.parseLong(uri.getQuery().replaceAll(".*after=(\\d+).*", "$1"));
+                if (afterSeqNo >= READ_POINT_SEQ_NO) {
+                    page = tailPagesByRelay.getOrDefault(uri.getPath().split("/", -1)[2], page);
+                }
+                yield afterSeqNo < page.lastSeqNo()
+                        ? page
+                        : new DeletePage(page.epochs(), afterSeqNo, afterSeqNo, page.headSeqNo(), List.of(), List.of());
+            }
             default ->
                 Map.of(
                         "_replication",
