@@ -17,3 +17,6 @@ transmission gets a definite result, so the load ends with an error after the fi
 **Cost.** During the upgrade each bulk is sent twice, and a restart of the gateway can end a load. An export needs the condition, so it loads only afterwards.
 
 **Tried in vain.** The first fix made `load` refuse a mixed cluster, on the guess that omitting the condition would bring bug 28 back unnoticed.
+
+**Lead: the restore of a mixed cluster.** A node of 0.2.0 was once unhealthy 45 s after it. That did not recur in six restores with one or two such nodes: with either
+release's `restore`, with an empty node of either release, and with and without a re-seed. Every node was green and counted correctly within 12 s of the first write.

@@ -19,3 +19,7 @@ With an automatic later rebuild, it did so until it had built that one. And afte
 A leader of 0.2.0 drops both components. A region with an index node of 0.2.0 may complete neither switch until that node is upgraded; not tested.
 
 **Rejected.** Rolling back, after a failure, to the newest other generation that a region serves. That needs no new component, but it may select the withdrawn layout.
+
+**Lead: a region of 0.2.0 under an upgraded leader.** In two runs on real processes, such a canary completed its missed rollback despite a later automatic rebuild, and in the
+one that went on, also that rebuild. From reading, this depends on its first reports, which still list the retained generation. Once its nodes have deleted that, they build only the
+target, and the leader waits until they are upgraded. That was not reproduced; the changelog has the upgrade step.

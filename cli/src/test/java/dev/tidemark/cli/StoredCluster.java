@@ -20,10 +20,18 @@ import java.util.stream.Stream;
 final class StoredCluster {
     static final Path ARCHIVE_DIRECTORY = Path.of("src", "test", "resources");
 
-    /** The archive of the formats that this build writes, numbered by the version of {@code node.owner}. */
-    static final String CURRENT_ARCHIVE = "stored-cluster-0.3.0.zip";
+    /** The archive of the formats that this build writes. */
+    static final String CURRENT_ARCHIVE = "stored-cluster-0.3.0-2.zip";
 
     static final String BACKUP_DIRECTORY = "backup";
+
+    /** A backup of another cluster, because a missed rollback and an interrupted cutover need two regions. */
+    static final String TWO_REGION_BACKUP_DIRECTORY = "two-region-backup";
+
+    static final String REMOTE_REGION = "us-west";
+    static final String ROLLED_BACK_INDEX = "rolled-back";
+    static final String INTERRUPTED_INDEX = "interrupted";
+    static final String ALIAS = "shop";
     static final String INDEX = "listings";
     static final String DELETED_ID = "1";
 

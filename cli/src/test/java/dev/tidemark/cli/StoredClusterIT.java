@@ -10,10 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.cli.StoredCluster.Document;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.home.HomeRole;
+import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.tools.client.RestRequest;
@@ -28,6 +32,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -42,14 +47,11 @@ class StoredClusterIT {
                 "stored-cluster.zip",
                 "stored-cluster-2.zip",
                 "stored-cluster-0.2.0.zip",
+                "stored-cluster-0.3.0.zip",
                 StoredCluster.CURRENT_ARCHIVE
             })
     void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
-        Path directory = TestCluster.createEmptyDirectory("stored");
-        try (FileSystem archive = FileSystems.newFileSystem(StoredCluster.ARCHIVE_DIRECTORY.resolve(archiveName))) {
-            Path root = archive.getPath("/");
-            StoredCluster.copyFiles(StoredCluster.listFiles(root), root, directory);
-        }
+        Path directory = extractArchive(archiveName);
         deleteWitnesses(directory);
         try (TestCluster cluster = StoredCluster.startCluster(directory)) {
             checkDocuments(cluster);
@@ -65,6 +67,51 @@ class StoredClusterIT {
                         .isEmpty();
             }
         }
+    }
+
+    @Test
+    void readsTheComponentsThatRaisedNoFormatVersion() throws IOException {
+        Path directory = extractArchive(StoredCluster.CURRENT_ARCHIVE);
+        Catalog catalog = Backup.openBackup(directory.resolve(StoredCluster.TWO_REGION_BACKUP_DIRECTORY))
+                .readCatalog();
+        assertThat(requireNonNull(catalog.getIndex(StoredCluster.ROLLED_BACK_INDEX)
+                                .rebuild())
+                        .missedGenerations())
+                .isEqualTo(Map.of(StoredCluster.REMOTE_REGION, 1));
+        assertThat(requireNonNull(catalog.getIndex(StoredCluster.INTERRUPTED_INDEX)
+                                .rebuild())
+                        .fallback())
+                .isEqualTo(new Rebuild.Fallback(2, 0L, 1));
+
+        Path backupDirectory = directory.resolve(StoredCluster.BACKUP_DIRECTORY);
+        catalog = Backup.openBackup(backupDirectory).readCatalog();
+        IndexMetadata index = catalog.getIndex("loaded");
+        long aliasSeqNo = index.changes().getAliasSeqNo(StoredCluster.ALIAS);
+        assertThat(aliasSeqNo).isGreaterThan(index.id());
+        assertThat(index.changes().getSettingSeqNo("allow_recreate")).isGreaterThan(aliasSeqNo);
+        assertThat(index.changes().writeSeqNoBound()).isPositive();
+        // A killed node has not flushed its store, so the backup's checkpoint replaces that.
+        Path storeDirectory = directory.resolve("data/" + HOME + "-1/log").resolve(HomeRole.STORE_DIRECTORY);
+        Path databaseDirectory = StoredCluster.listFiles(storeDirectory).stream()
+                .filter(file -> file.getFileName().toString().startsWith("MANIFEST"))
+                .map(Path::getParent)
+                .findFirst()
+                .orElseThrow();
+        IOUtils.rm(databaseDirectory);
+        Files.move(backupDirectory.resolve("store"), databaseDirectory);
+        try (DocumentStore store =
+                new DocumentStore(storeDirectory, catalog.topology(), STORE_MEMORY_BYTES, () -> {}, Assertions::fail)) {
+            assertThat(store.readReceipts().orElseThrow().rowsBySeqNo()).isNotEmpty();
+        }
+    }
+
+    private static Path extractArchive(String archiveName) throws IOException {
+        Path directory = TestCluster.createEmptyDirectory("stored");
+        try (FileSystem archive = FileSystems.newFileSystem(StoredCluster.ARCHIVE_DIRECTORY.resolve(archiveName))) {
+            Path root = archive.getPath("/");
+            StoredCluster.copyFiles(StoredCluster.listFiles(root), root, directory);
+        }
+        return directory;
     }
 
     /** To the witnesses of an aborted run, the archive is a set of old disks, on which no node would vote. */

@@ -1,6 +1,9 @@
 package dev.tidemark.cli;
 
 import static dev.tidemark.cli.StoredCluster.INDEX;
+import static dev.tidemark.cli.StoredCluster.INTERRUPTED_INDEX;
+import static dev.tidemark.cli.StoredCluster.REMOTE_REGION;
+import static dev.tidemark.cli.StoredCluster.ROLLED_BACK_INDEX;
 import static dev.tidemark.cli.TestCluster.HOME;
 import static dev.tidemark.cli.TestCluster.waitFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,9 +12,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.cli.StoredCluster.Write;
 import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.tools.client.RestRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -23,14 +28,17 @@ import org.junit.jupiter.api.Test;
 
 /** Writes {@link StoredCluster#CURRENT_ARCHIVE}. It runs only when {@code -Dit.test} names it; see docs/formats.md. */
 class StoredClusterWriter {
-    private static final Pattern ARCHIVED_PATH = Pattern.compile("local\\.json|(data|backup)/.*");
+    private static final Pattern ARCHIVED_PATH = Pattern.compile("local\\.json|(data|backup|two-region-backup)/.*");
 
     /** No restart reads these, and RocksDB's text log names the directories of this machine. */
     private static final Pattern OMITTED_PATH = Pattern.compile(".*/(LOG[^/]*|scratch-\\d+/.*|checkpoints/.*)");
 
+    private static final String MANUAL_CUTOVER = "{\"cutover\": \"manual\"}";
+
     @Test
     void writesTheArchive() throws IOException {
         Path directory = TestCluster.createEmptyDirectory("stored-writer");
+        createTwoRegionBackup(directory.resolve(StoredCluster.TWO_REGION_BACKUP_DIRECTORY));
         try (TestCluster cluster = StoredCluster.startCluster(directory)) {
             LocalCluster processes = cluster.getProcesses();
             cluster.createIndex(INDEX, StoredCluster.FIRST_LAYOUT);
@@ -40,30 +48,71 @@ class StoredClusterWriter {
             cluster.verifyReplicas(INDEX);
             sendWrites(cluster, StoredCluster.listWritesBeforeRebuild());
             cluster.execute(HOME, "POST", "/" + INDEX + "/_rebuild", StoredCluster.SECOND_LAYOUT);
-            waitFor("the cutover")
-                    .until(() -> cluster.execute(HOME, "GET", "/" + INDEX + "/_count", "")
-                                    .requiredAt("/_replication/generation")
-                                    .asInt()
-                            == 2);
+            waitForSecondGeneration(cluster, INDEX, HOME);
             sendWrites(cluster, StoredCluster.listWritesBeforeBackup());
             waitFor("a commit with deletions")
                     .ignoreExceptionsInstanceOf(UncheckedIOException.class)
                     .until(() -> StoredCluster.listFiles(directory).stream()
                             .anyMatch(file -> file.toString().matches(".*/\\d+-2-\\d+/commit-\\d+/.*\\.liv")));
-            String url = processes
-                    .getEndpoints()
-                    .getRegion(HOME)
-                    .gateways()
-                    .getFirst()
-                    .toString();
-            String backup = directory.resolve(StoredCluster.BACKUP_DIRECTORY).toString();
-            assertThat(Tidemark.createCommandLine().execute("backup", "--url", url, "--to", backup))
-                    .isZero();
+            createIndexWithChangePositions(cluster);
+            createBackup(cluster, directory.resolve(StoredCluster.BACKUP_DIRECTORY));
             sendWrites(cluster, StoredCluster.listWritesAfterBackup());
             cluster.fetchWatermark(INDEX);
             processes.getEndpoints().nodes().keySet().forEach(processes::killNode);
             writeArchive(directory);
         }
+    }
+
+    private static void createBackup(TestCluster cluster, Path backupDirectory) {
+        URI url =
+                cluster.getProcesses().getEndpoints().getRegion(HOME).gateways().getFirst();
+        assertThat(Tidemark.createCommandLine().execute("backup", "--url=" + url, "--to=" + backupDirectory))
+                .isZero();
+    }
+
+    private static void createIndexWithChangePositions(TestCluster cluster) throws IOException {
+        cluster.createIndex("loaded", StoredCluster.FIRST_LAYOUT);
+        cluster.execute(HOME, "PUT", "/loaded/_alias/" + StoredCluster.ALIAS, "");
+        cluster.execute(HOME, "PUT", "/loaded/_settings", "{\"allow_recreate\": true}");
+        byte[] exportRow = """
+                {"index": {"_id": "1", "if_max_seq_no": 1, "allow_recreate": true}}
+                {}
+                """.getBytes(UTF_8);
+        cluster.getTarget(HOME)
+                .execute(RestRequest.createBulk("/loaded/_bulk", exportRow))
+                .requireJson();
+    }
+
+    private static void createTwoRegionBackup(Path backupDirectory) throws IOException {
+        try (TestCluster cluster = TestCluster.start(
+                "stored-writer-regions", LocalClusterSpec.builder().regionCount(2))) {
+            createCanary(cluster, ROLLED_BACK_INDEX, REMOTE_REGION);
+            createCanary(cluster, INTERRUPTED_INDEX, HOME);
+            LocalCluster processes = cluster.getProcesses();
+            processes.getTopology().listVotingRelays(REMOTE_REGION).forEach(processes::killNode);
+            cluster.execute(HOME, "POST", "/" + ROLLED_BACK_INDEX + "/_rebuild/_rollback", "");
+            for (String index : List.of(ROLLED_BACK_INDEX, INTERRUPTED_INDEX)) {
+                // The request gets 409 until the remote region counts as unreachable.
+                waitFor("a later rebuild of " + index)
+                        .until(() -> cluster.execute(HOME, "POST", "/" + index + "/_rebuild", MANUAL_CUTOVER) != null);
+            }
+            createBackup(cluster, backupDirectory);
+        }
+    }
+
+    private static void createCanary(TestCluster cluster, String index, String region) throws IOException {
+        cluster.createIndex(index, StoredCluster.FIRST_LAYOUT);
+        cluster.execute(HOME, "POST", "/" + index + "/_rebuild", MANUAL_CUTOVER);
+        cluster.execute(HOME, "POST", "/" + index + "/_rebuild/_cutover?region=" + region, "");
+        waitForSecondGeneration(cluster, index, region);
+    }
+
+    private static void waitForSecondGeneration(TestCluster cluster, String index, String region) {
+        waitFor("the cutover of " + index)
+                .until(() -> cluster.execute(region, "GET", "/" + index + "/_count", "")
+                                .requiredAt("/_replication/generation")
+                                .asInt()
+                        == 2);
     }
 
     private static void sendWrites(TestCluster cluster, List<Write> writes) throws IOException {
