@@ -118,6 +118,10 @@ final class ReadRequests {
     static SourceFilter parseGetParameters(Map<String, String> urlParameters) {
         ReadParameters parameters = new ReadParameters(urlParameters);
         SourceFilter filter = Objects.requireNonNullElse(parameters.findSourceFilter(), SourceFilter.ALL);
+        if ("false".equals(urlParameters.get("_source"))) {
+            // Without the source, this value omits nothing more.
+            parameters.reader.getChoice("stored_fields", "_none_");
+        }
         parameters.reader.getChoice("realtime", "false");
         parameters.reader.getChoice("refresh", "false");
         parameters.readPreference();

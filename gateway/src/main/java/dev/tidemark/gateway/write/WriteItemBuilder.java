@@ -26,6 +26,9 @@ final class WriteItemBuilder {
     private static final byte[] ID_PREFIX = new SecureRandom().generateSeed(9);
     private static final AtomicLong ID_COUNTER = new AtomicLong();
 
+    /** The high-level REST client sends it with every create. It means that the id must have no document. */
+    private static final Long MATCH_DELETED_VERSION = -4L;
+
     /** The limits on one write. */
     record Limits(int maxIdBytes, long maxDocumentBytes) {
         static Limits of(Settings settings) {
@@ -110,6 +113,9 @@ final class WriteItemBuilder {
     }
 
     WriteItem buildItem(int bodyStart, int bodyEnd, Limits limits) {
+        if (type == WriteOperation.Type.CREATE && MATCH_DELETED_VERSION.equals(version)) {
+            version = null;
+        }
         boolean conditional = versionType != VersionType.INTERNAL
                 || version != null
                 || ifSeqNo != null

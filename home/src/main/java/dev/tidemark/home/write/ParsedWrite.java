@@ -35,7 +35,8 @@ public final class ParsedWrite {
         this.operation = operation;
         WriteParameters.checkId(operation.id(), schema.getMaxIdBytes());
         update = operation.type() == WriteOperation.Type.UPDATE ? UpdateBody.parseBody(operation.body()) : null;
-        condition = Objects.requireNonNullElse(operation.condition(), WriteCondition.NONE);
+        WriteCondition requestCondition = Objects.requireNonNullElse(operation.condition(), WriteCondition.NONE);
+        condition = update == null ? requestCondition : update.mergeCondition(requestCondition);
         WriteParameters.checkCondition(operation.type(), condition, update != null && update.upsert() != null);
         index = schema.getIndexRules(operation.indexName());
         key = new DocumentKey(index.getIndexId(), operation.id());

@@ -2,8 +2,10 @@ package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.write.JsonMembers.Member;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -14,7 +16,12 @@ import tools.jackson.core.JsonParser;
  * @param patch the partial document
  * @param upsert the document to create if the id has none, or null
  */
-record UpdateBody(byte[] patch, byte @Nullable [] upsert, boolean detectNoop) {
+record UpdateBody(
+        byte[] patch,
+        byte @Nullable [] upsert,
+        boolean detectNoop,
+        @Nullable Long ifSeqNo,
+        @Nullable Long ifPrimaryTerm) {
     /** Parses {@code body}, or throws status 400. */
     static UpdateBody parseBody(byte[] body) {
         checkWellFormedObject(body);
@@ -22,21 +29,54 @@ record UpdateBody(byte[] patch, byte @Nullable [] upsert, boolean detectNoop) {
         byte[] upsert = null;
         boolean docAsUpsert = false;
         boolean detectNoop = true;
+        Long ifSeqNo = null;
+        Long ifPrimaryTerm = null;
         for (Member member : JsonMembers.splitObject(body, 0)) {
             switch (member.name()) {
                 case "doc" -> patch = parseObject(member);
                 case "upsert" -> upsert = parseObject(member);
                 case "doc_as_upsert" -> docAsUpsert = parseBoolean(member);
                 case "detect_noop" -> detectNoop = parseBoolean(member);
+                case "if_seq_no" -> ifSeqNo = parseLong(member);
+                case "if_primary_term" -> ifPrimaryTerm = parseLong(member);
                 default ->
-                    throw createParseFailure("unsupported field [" + member.name()
-                            + "]; expected one of [doc, upsert, doc_as_upsert, detect_noop]");
+                    throw createParseFailure(
+                            "unsupported field [" + member.name()
+                                    + "]; expected one of [doc, upsert, doc_as_upsert, detect_noop, if_seq_no, if_primary_term]");
             }
         }
         if (patch == null) {
             throw WriteParameters.createValidationFailure("doc is missing");
         }
-        return new UpdateBody(patch, docAsUpsert ? patch : upsert, detectNoop);
+        return new UpdateBody(patch, docAsUpsert ? patch : upsert, detectNoop, ifSeqNo, ifPrimaryTerm);
+    }
+
+    /** Returns {@code condition}, which is that of the URL or the action line, with the condition of this body. */
+    WriteCondition mergeCondition(WriteCondition condition) {
+        if (ifSeqNo == null && ifPrimaryTerm == null) {
+            return condition;
+        }
+        if ((condition.ifSeqNo() != null || condition.ifPrimaryTerm() != null)
+                && !(Objects.equals(ifSeqNo, condition.ifSeqNo())
+                        && Objects.equals(ifPrimaryTerm, condition.ifPrimaryTerm()))) {
+            throw WriteParameters.createValidationFailure(
+                    "if_seq_no and if_primary_term of the body differ from those of the URL or the action line");
+        }
+        return new WriteCondition(
+                condition.versionType(),
+                condition.version(),
+                ifSeqNo,
+                ifPrimaryTerm,
+                condition.ifMaxSeqNo(),
+                condition.allowRecreate());
+    }
+
+    private static long parseLong(Member member) {
+        try {
+            return Long.parseLong(new String(member.copyValue(), StandardCharsets.UTF_8));
+        } catch (NumberFormatException _) {
+            throw createParseFailure("[" + member.name() + "] must be a 64-bit integer");
+        }
     }
 
     private static void checkWellFormedObject(byte[] body) {

@@ -217,6 +217,20 @@ class WriteRulesTest {
     }
 
     @Test
+    void appliesTheConditionInAnUpdateBody() {
+        SimulatedHome home = new SimulatedHome(1, Map.of());
+        home.createIndex(INDEX_NAME, "{}");
+        long seqNo = home.write(createIndexWrite("a", "{}")).getFirst().seqNo();
+        WriteOperation update = createUpdate("a", "{'doc':{'b':1},'if_seq_no': " + seqNo + " ,'if_primary_term':1}");
+        assertThat(home.write(
+                        withCondition(update, new WriteCondition(VersionType.INTERNAL, null, seqNo + 1, 1L)),
+                        withCondition(update, new WriteCondition(VersionType.INTERNAL, null, seqNo, 1L)),
+                        update))
+                .map(WriteResult::getHttpStatus)
+                .containsExactly(400, 200, 409);
+    }
+
+    @Test
     void rejectsOnlyTheInvalidItemsOfOneRequest() {
         SimulatedHome home = new SimulatedHome(1, Map.of("limits.max_document_bytes", "100b"));
         home.createIndex(INDEX_NAME, "{'mappings':{'properties':{'price':{'type':'long'}}}}");
