@@ -101,15 +101,14 @@ final class LoadCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "an export has its own definition and versions; omit --mappings, --type, --shards and --overwrite");
         }
-        return new DocumentReader(file, Json.MAPPER.createObjectNode(), display::printMessage);
+        return new DocumentReader(file, List.of(), display::printMessage);
     }
 
     /** Creates a missing index once the first rows have proved readable. */
     private DocumentReader prepareReader(InputFile file, RestTarget target, LiveDisplay display) throws IOException {
-        RestRequest mappingRequest = RestRequest.create("GET", getIndexPath() + "/_mapping");
-        RestResponse existing = sendWithRetries(target, mappingRequest, display);
+        RestResponse existing = fetchMappings(target, display);
         boolean indexExists = existing.status() != 404;
-        JsonNode mappings = indexExists ? getExistingMappings(existing) : chooseMappings(file, display);
+        List<JsonNode> mappings = indexExists ? getExistingMappings(existing) : List.of(chooseMappings(file, display));
         if (indexExists && definesIndex()) {
             throw new IllegalArgumentException("index [" + indexName
                     + "] exists; omit --mappings, --type and --shards, or change them with 'rebuild'");
@@ -118,12 +117,20 @@ final class LoadCommand implements Callable<Integer> {
         if (overwrite && reader.hasVersionField()) {
             throw new IllegalArgumentException("--overwrite cannot be combined with a version field");
         }
-        if (dryRun || indexExists || createIndex(target, mappings, display)) {
+        if (dryRun || indexExists || createIndex(target, mappings.getFirst(), display)) {
             return reader;
         }
         refreshIndex(target);
-        JsonNode existingMappings = getExistingMappings(sendWithRetries(target, mappingRequest, display));
-        return new DocumentReader(file, existingMappings, display::printMessage);
+        return new DocumentReader(file, getExistingMappings(fetchMappings(target, display)), display::printMessage);
+    }
+
+    private RestResponse fetchMappings(RestTarget target, LiveDisplay display) throws IOException {
+        RestResponse response =
+                sendWithRetries(target, RestRequest.create("GET", getIndexPath() + "/_rebuild/_mapping"), display);
+        // A gateway of release 0.2.0 has no such route.
+        return response.status() == 400
+                ? sendWithRetries(target, RestRequest.create("GET", getIndexPath() + "/_mapping"), display)
+                : response;
     }
 
     private boolean definesIndex() {
@@ -156,9 +163,10 @@ final class LoadCommand implements Callable<Integer> {
         return "/" + RestRequest.encodeSegment(indexName);
     }
 
-    private static JsonNode getExistingMappings(RestResponse response) throws IOException {
+    private static List<JsonNode> getExistingMappings(RestResponse response) throws IOException {
         // The only key is the name of the index, for which indexName may be an alias.
-        return response.requireJson().iterator().next().required("mappings");
+        JsonNode index = response.requireJson().iterator().next();
+        return List.of(index.required("mappings"), index.path("target_mappings"));
     }
 
     private JsonNode chooseMappings(InputFile file, LiveDisplay display) throws IOException {

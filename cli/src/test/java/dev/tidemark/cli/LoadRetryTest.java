@@ -88,6 +88,20 @@ class LoadRetryTest {
                 "200 {}");
     }
 
+    @Test
+    void convertsAFieldThatOnlyTheTargetGenerationMaps() throws IOException {
+        String mappings =
+                "200 {'items': {'mappings': {}, 'target_mappings': {'properties': {'price': {'type': 'double'}}}}}";
+        List<String> bodies = loadRows("id;price\n1;1.250,5\n", mappings, createSavedResponse(5), "200 {}");
+        assertThat(bodies.get(1)).contains("\"price\":1250.5");
+    }
+
+    @Test
+    void readsTheServedMappingsFromAnEarlierRelease() throws IOException {
+        List<String> bodies = loadRows("id,state\n1,sold\n", "400 {}", MAPPINGS, createSavedResponse(5), "200 {}");
+        assertThat(bodies.get(2)).contains("sold");
+    }
+
     private static String createSavedResponse(int seqNo) {
         return "200 {'items': [{'index': {'status': 200, '_seq_no': " + seqNo + "}}]}";
     }

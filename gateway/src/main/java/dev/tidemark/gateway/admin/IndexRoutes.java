@@ -86,6 +86,10 @@ public final class IndexRoutes {
                         Route.addParameters(IGNORED_PARAMETERS, "ignore_unavailable", HomeCalls.MAX_SEQ_NO_PARAMETER),
                         this::deleteIndex),
                 createDescribeRoute("GET|HEAD /{index}", "aliases", "mappings", "settings"),
+                createCatalogRoute(
+                        "GET /{index}/_rebuild/_mapping",
+                        Access.READ,
+                        (_, region, indexes) -> describeTargetMappings(region, indexes)),
                 createDescribeRoute("GET /_all", "aliases", "mappings", "settings"),
                 createRoute("PUT /{index}/_settings", Access.ADMIN, Set.of(), this::updateSettings)
                         .withBody(),
@@ -201,6 +205,22 @@ public final class IndexRoutes {
             }
             return RestResponse.ofJson(200, body);
         });
+    }
+
+    /** For {@code load}, whose values the target generation indexes even if {@code region} does not serve it yet. */
+    private static RestResponse describeTargetMappings(String region, List<IndexMetadata> indexes) {
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        for (IndexMetadata index : indexes) {
+            body.putObject(index.name())
+                    .set(
+                            "mappings",
+                            Layouts.renderMappings(
+                                    index.getActiveGeneration(region).layout()))
+                    .set(
+                            "target_mappings",
+                            Layouts.renderMappings(index.getTargetGeneration().layout()));
+        }
+        return RestResponse.ofJson(200, body);
     }
 
     /** Reads the catalog at this region's read point, so it also works while home is unreachable. */

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.LongNode;
 import tools.jackson.databind.node.StringNode;
@@ -18,8 +19,13 @@ import tools.jackson.databind.node.StringNode;
  * differently is an error. Immutable.
  *
  * @param ambiguityOption the option that chooses between the formats
+ * @param datePattern the value of {@code --date-format}, if {@code type} is {@code date}
  */
-record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityOption) {
+record ColumnConverter(
+        String type,
+        List<ValueFormat> formats,
+        String ambiguityOption,
+        @Nullable String datePattern) {
     private static final Set<String> MISSING_VALUES =
             Set.of("", "na", "n/a", "#n/a", "null", "none", "nan", "-", "\\n");
     private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
@@ -27,6 +33,7 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
     private static final Pattern SERVER_NUMBER = Pattern.compile("[-+]?\\d*\\.?\\d+([eE][-+]?\\d+)?");
     private static final Pattern NUMERIC_CODE = Pattern.compile("0\\d+|\\+\\d{8,}|\\d+[eE]\\d+");
     private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}(T\\d{2}:[\\d:.+Z-]+)?");
+    private static final Pattern NUMERIC_DATE_PATTERN = Pattern.compile("(?!.*MMM)[yuMdDHmsS\\[\\]]+");
 
     /** Returns nothing for a type whose cells are sent as they are. */
     static Optional<ColumnConverter> create(String type, InputOptions options) {
@@ -34,10 +41,17 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
                 switch (type) {
                     case "long", "integer", "short", "byte", "double", "float" ->
                         new ColumnConverter(
-                                type, ValueFormats.listNumberFormats(options), "--decimal-separator point or comma");
+                                type,
+                                ValueFormats.listNumberFormats(options),
+                                "--decimal-separator point or comma",
+                                null);
                     case "date" ->
-                        new ColumnConverter(type, ValueFormats.listDateFormats(options), "--date-order dmy or mdy");
-                    case "boolean" -> new ColumnConverter(type, List.of(ValueFormats::parseBoolean), "");
+                        new ColumnConverter(
+                                type,
+                                ValueFormats.listDateFormats(options),
+                                "--date-order dmy or mdy",
+                                options.dateFormat);
+                    case "boolean" -> new ColumnConverter(type, List.of(ValueFormats::parseBoolean), "", null);
                     default -> null;
                 });
     }
@@ -82,7 +96,8 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
                 ? new ColumnConverter(
                         type,
                         List.of(text -> isPlainNumber(text) ? formats.getFirst().parseValue(text) : Optional.empty()),
-                        ambiguityOption)
+                        ambiguityOption,
+                        datePattern)
                 : narrowTo(texts);
     }
 
@@ -100,7 +115,8 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
                         .filter(index -> counts.get(index) == maxCount)
                         .mapToObj(formats::get)
                         .toList(),
-                ambiguityOption);
+                ambiguityOption,
+                datePattern);
     }
 
     /** Returns the distinct values that {@code text} may mean. */
@@ -127,7 +143,8 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
         if (readings.size() > 1) {
             throw new IllegalArgumentException(describeAmbiguity(text, readings));
         }
-        if (readings.isEmpty() && type.equals("date") && text.matches("\\d{12,13}")) {
+        // Epoch milliseconds. Twelve digits may also be a date and a time, such as 202401021030.
+        if (readings.isEmpty() && type.equals("date") && text.matches("\\d{13}")) {
             return LongNode.valueOf(Long.parseLong(text));
         }
         if (readings.isEmpty()) {
@@ -144,14 +161,21 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
                 : readings.getFirst();
     }
 
-    /** Converts only strings that the server cannot parse. The server judges a value that no format reads. */
+    /** Converts only values that the server would reject or misread. The server judges a value that no format reads. */
     JsonNode convertJsonValue(JsonNode value) {
+        if (datePattern != null
+                && NUMERIC_DATE_PATTERN.matcher(datePattern).matches()
+                && (value.isNumber() || value.isString())
+                && isPlainNumber(value.asString())) {
+            return convertCell(value.asString());
+        }
         if (!value.isString()) {
             checkPrecision(value);
             return value;
         }
         String text = value.asString();
-        if (ISO_DATE.matcher(text).matches() || !canRead(value)) {
+        if ((ISO_DATE.matcher(text).matches() && !ValueFormats.swapsDayAndMonth(datePattern, "uuuu-M-d"))
+                || !canRead(value)) {
             return value;
         }
         JsonNode converted = convertCell(text);

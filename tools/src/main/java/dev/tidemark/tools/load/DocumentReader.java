@@ -35,8 +35,12 @@ public final class DocumentReader {
 
     private long rowCount;
 
-    /** Fails, before anything is written, if the first rows leave the format of a field ambiguous. */
-    public DocumentReader(InputFile file, JsonNode mappings, Consumer<String> log) throws IOException {
+    /**
+     * Fails, before anything is written, if the first rows leave the format of a field ambiguous.
+     *
+     * @param mappings those of each generation. The first one that parses a field's values decides their conversion.
+     */
+    public DocumentReader(InputFile file, List<JsonNode> mappings, Consumer<String> log) throws IOException {
         this.file = file;
         Set<String> fieldNames = new LinkedHashSet<>();
         file.getSample().forEach(row -> fieldNames.addAll(row.fields().propertyNames()));

@@ -27,13 +27,14 @@ final class SourceConverter {
     private final Map<String, String> currenciesByPath = new HashMap<>();
     private final Set<String> objectPaths = new HashSet<>(Set.of(""));
     private final Set<String> mappedPaths = new HashSet<>();
+    private final Set<String> formattedPaths = new HashSet<>();
     private final Set<String> reportedPaths = new HashSet<>();
 
     /** Fails if the first rows leave the format of a field ambiguous. */
-    SourceConverter(InputFile file, JsonNode mappings, Consumer<String> log) throws IOException {
+    SourceConverter(InputFile file, List<JsonNode> mappings, Consumer<String> log) throws IOException {
         this.file = file;
         this.log = log;
-        addProperties("", mappings);
+        mappings.forEach(root -> addProperties("", root));
         narrowConverters(FieldSample.createRoot(file.getSample()));
     }
 
@@ -44,9 +45,11 @@ final class SourceConverter {
             for (int dotIndex = path.indexOf('.'); dotIndex >= 0; dotIndex = path.indexOf('.', dotIndex + 1)) {
                 objectPaths.add(path.substring(0, dotIndex));
             }
-            if (!mapping.has("format")) {
+            if (mapping.has("format")) {
+                formattedPaths.add(path);
+            } else if (!formattedPaths.contains(path)) {
                 ColumnConverter.create(mapping.path("type").asString(""), file.getOptions())
-                        .ifPresent(converter -> convertersByPath.put(path, converter));
+                        .ifPresent(converter -> convertersByPath.putIfAbsent(path, converter));
             }
             addProperties(path, mapping);
         });

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.DecimalNode;
@@ -107,6 +108,8 @@ final class ValueFormats {
                     Optional.ofNullable(options.dateFormat).map(ValueFormats::createCustomFormat);
             List<DateTimeFormatter> formats = new ArrayList<>();
             Stream.concat(UNAMBIGUOUS_DATE_PATTERNS.stream(), orderedPatterns.stream())
+                    .filter(pattern -> !swapsDayAndMonth(options.dateFormat, pattern)
+                            || (options.dateOrder != null && orderedPatterns.contains(pattern)))
                     .map(ValueFormats::createDateFormat)
                     .forEach(formats::add);
             formats.add(createCustomFormat(ASCTIME_PATTERN));
@@ -121,6 +124,16 @@ final class ValueFormats {
             });
         }
         return valueFormats;
+    }
+
+    /** Returns whether {@code customPattern} has the fields and separators of {@code builtInPattern}, with day and month swapped. */
+    static boolean swapsDayAndMonth(@Nullable String customPattern, String builtInPattern) {
+        return customPattern != null
+                && customPattern
+                        .replaceAll("[yu]+", "uuuu")
+                        .replaceAll("(?<!M)([dM])\\1?([-/.])([dM])\\3?(?!M)", "$3$2$1")
+                        .contains(builtInPattern)
+                && !builtInPattern.contains("MMM");
     }
 
     private static DateTimeFormatter createCustomFormat(String pattern) {

@@ -404,6 +404,34 @@ class DocumentReaderTest {
         assertThat(readAll("a,day\nx,01.02.2024\n")).containsExactly("{\"a\":\"x\",\"day\":\"2024-01-02\"}");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "MM.dd.yyyy,1.2.2024",
+        "MM.dd.yyyy,01.02.2024 10:30",
+        "MM.dd.yy HH:mm,01.02.2024",
+        "MM/dd/yyyy,13/2/2024",
+        "yyyy-dd-MM,2024-2-1",
+        ",202401021030"
+    })
+    void rejectsADateThatOnlyAContradictingFormatReads(String dateFormat, String cell) throws IOException {
+        options.typesByPath.put("day", "date");
+        options.dateFormat = dateFormat;
+        assertThat(readAll("a,day\nx," + cell)).singleElement().asString().contains("is not a date");
+    }
+
+    @Test
+    void appliesTheDateFormatToJsonValuesThatTheServerWouldMisread() throws IOException {
+        options.typesByPath.put("day", "date");
+        options.dateFormat = "yyyyMMdd";
+        assertThat(readAll("{\"day\":20240102}\n{\"day\":1704191400000}\n{\"day\":20241302}"))
+                .containsExactly(
+                        "{\"day\":\"2024-01-02\"}",
+                        "{\"day\":1704191400000}",
+                        "3: field [day]: [20241302] is not a date in this field's format; see --date-format");
+        options.dateFormat = "yyyy-dd-MM";
+        assertThat(readAll("{\"day\":\"2024-02-01\"}")).containsExactly("{\"day\":\"2024-01-02\"}");
+    }
+
     @Test
     void stopsAtADateFormatThatLeavesTheTimeOpen() {
         options.dateFormat = "dd.MM.yy hh:mm";
@@ -479,7 +507,7 @@ class DocumentReaderTest {
         Consumer<Row.Rejected> rejections = row -> lines.add(row.lineNumber() + ": " + row.reason());
         try (InputFile file = new InputFile(Files.write(directory.resolve("input"), content), options, _ -> {})) {
             mappings = DocumentReader.proposeMappings(file, messages::add);
-            DocumentReader reader = new DocumentReader(file, mappings, messages::add);
+            DocumentReader reader = new DocumentReader(file, List.of(mappings), messages::add);
             for (Document document = reader.readDocument(rejections);
                     document != null;
                     document = reader.readDocument(rejections)) {
