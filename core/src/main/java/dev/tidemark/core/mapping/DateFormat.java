@@ -16,6 +16,7 @@ public final class DateFormat {
     static final String DEFAULT_NAME = "strict_date_optional_time||epoch_millis";
     private static final int MAX_OPTIONAL_SECTION_COUNT = 256;
     private static final int MAX_LENGTH = 1024;
+    private static final int MAX_ALTERNATIVE_COUNT = 32;
     public static final DateFormat DEFAULT = parseFormat(DEFAULT_NAME);
 
     /** It selected java.time patterns in Elasticsearch 6. */
@@ -50,6 +51,10 @@ public final class DateFormat {
         }
         if (format.length() > MAX_LENGTH) {
             throw new IllegalArgumentException("a date [format] has more than " + MAX_LENGTH + " characters");
+        }
+        if (format.split("\\|\\|", -1).length > MAX_ALTERNATIVE_COUNT) {
+            throw new IllegalArgumentException(
+                    "a date [format] has more than " + MAX_ALTERNATIVE_COUNT + " alternatives");
         }
         return parseFormat(format, Layout.CURRENT_INDEXING_VERSION);
     }

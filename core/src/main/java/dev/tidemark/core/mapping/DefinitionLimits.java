@@ -16,6 +16,7 @@ final class DefinitionLimits {
     private static final int MAX_COPY_COUNT = 4000;
     private static final int MAX_SOURCE_PATTERN_COUNT = 1024;
     private static final int MAX_FORMAT_LENGTH = 1000;
+    private static final int MAX_MAPPING_RULES_LENGTH = 1 << 20;
 
     private static final int MAX_EXPANDED_LENGTH = 16 << 20;
 
@@ -55,12 +56,15 @@ final class DefinitionLimits {
                 "[analysis]", analysis.valueStream().mapToInt(JsonNode::size).sum(), MAX_COMPONENT_COUNT, "components");
         checkCount(
                 "the expansion of [rules]",
-                analysis.findValues("rules").stream()
-                        .flatMap(rules -> rules.isArray() ? rules.valueStream() : Stream.of(rules))
-                        .filter(JsonNode::isString)
-                        .mapToLong(rule -> countRepeatedStemCharacters(rule.asString()))
+                streamRules(analysis, "rules")
+                        .mapToLong(DefinitionLimits::countRepeatedStemCharacters)
                         .sum(),
                 MAX_EXPANDED_LENGTH,
+                "characters");
+        checkCount(
+                "the total of [mappings] in [analysis.char_filter]",
+                streamRules(analysis, "mappings").mapToLong(String::length).sum(),
+                MAX_MAPPING_RULES_LENGTH,
                 "characters");
         analysis.forEachEntry((kind, components) -> components.forEachEntry((name, definition) -> {
             String subject = "[analysis." + kind + "." + name + "]";
@@ -76,6 +80,12 @@ final class DefinitionLimits {
                         subject + " does not support the flag [x] or the escape [\\c\\] in its [pattern]");
             }
         }));
+    }
+
+    private static Stream<String> streamRules(JsonNode analysis, String key) {
+        return analysis.findValues(key).stream()
+                .flatMap(rules -> rules.isArray() ? rules.valueStream() : Stream.of(rules))
+                .flatMap(rule -> rule.isString() ? Stream.of(rule.asString()) : streamRules(rule, key));
     }
 
     /** Bounds the memory for normalizing {@code definition}, which joins nested keys, and splits dotted ones one level at a time. */

@@ -31,6 +31,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A compiled {@link Layout}. Immutable and thread-safe. Invalid input causes an {@link ApiException} of status 400. */
 public final class Schema {
+    private static final int VALUES_PER_DEADLINE_CHECK = 1024;
+
     public static final String STRICT_ERROR_TYPE = "strict_dynamic_mapping_exception";
 
     /** Indexing version 1 had no limits. These only keep a document that it saved from exhausting the heap. */
@@ -344,30 +346,51 @@ public final class Schema {
         };
     }
 
-    /** Returns the values of the mapped fields of a stored source; none if the document is stored unindexed. */
-    public List<IndexableField> listFieldValues(String id, byte[] source) {
-        return listFieldValues(id, source, SourceParser.IGNORE_STRICT);
+    /**
+     * Returns the values of {@code fieldNames} in a stored source; none if the document is stored unindexed.
+     *
+     * @param deadlineCheck runs during parsing; once it has thrown, every later run must throw
+     */
+    public List<IndexableField> listFieldValues(
+            String id, byte[] source, Set<String> fieldNames, Runnable deadlineCheck) {
+        return listFieldValues(id, source, fieldNames, deadlineCheck, SourceParser.IGNORE_STRICT);
     }
 
-    private List<IndexableField> listFieldValues(String id, byte[] source, Consumer<ApiException> onStrictViolation) {
+    private List<IndexableField> listFieldValues(
+            String id,
+            byte[] source,
+            Set<String> fieldNames,
+            Runnable deadlineCheck,
+            Consumer<ApiException> onStrictViolation) {
         try {
             return callUnlimited(() -> {
                 List<IndexableField> values = new ArrayList<>();
                 // Under a later version, every document of a searchable generation is within the limits.
                 Set<String> omittedNames =
                         indexingVersion == 1 ? findOversizedFields(id, source, Long.MAX_VALUE) : Set.of();
-                SourceParser.parseSource(
-                        root, id, source, Integer.MAX_VALUE, createCollector(values, omittedNames), onStrictViolation);
+                int[] valueCount = {0};
+                FieldCounter collector = field -> {
+                    if (++valueCount[0] % VALUES_PER_DEADLINE_CHECK == 0) {
+                        deadlineCheck.run();
+                    }
+                    if (fieldNames.contains(field.name()) && !omittedNames.contains(field.name())) {
+                        values.add(field);
+                    }
+                };
+                SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, collector, onStrictViolation);
                 return values;
             });
         } catch (ApiException _) {
+            // A timeout is an ApiException too, and must not yield a hit without values.
+            deadlineCheck.run();
             return List.of();
         }
     }
 
     /** Like {@link #listFieldValues}, for a source of which a filter may have left malformed values, such as half a geo point. */
-    public List<IndexableField> listFilteredValues(String id, byte[] source) {
-        return listFieldValues(id, source, SourceParser.IGNORE_MALFORMED);
+    public List<IndexableField> listFilteredValues(
+            String id, byte[] source, Set<String> fieldNames, Runnable deadlineCheck) {
+        return listFieldValues(id, source, fieldNames, deadlineCheck, SourceParser.IGNORE_MALFORMED);
     }
 
     /** Returns the analyzer for an {@code IndexWriter}. It is shared, so the caller does not close it. */

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,11 +17,42 @@ import org.apache.lucene.analysis.TokenStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class AnalysisLimitsTest {
     private static final String PREFIX_ANALYSIS = """
             {'filter': {'prefixes': {'type': 'edge_ngram', 'max_gram': 255}},
              'analyzer': {'default': {'tokenizer': 'standard', 'filter': 'prefixes'}}}""";
+
+    @Test
+    void listsSelectedValuesWithinTheDeadline() {
+        Schema schema = createSchema("{}", "{'t': {'type': 'text'}, 'k': {'type': 'keyword'}}", 2);
+        byte[] source = ("{\"t\": \"coat\", \"k\": [" + "1,".repeat(2_000) + "1]}").getBytes(UTF_8);
+        ApiException timeout = new ApiException(504, "timeout_exception", "the deadline has expired");
+
+        assertThat(schema.listFieldValues("1", source, Set.of("t"), () -> {}))
+                .isNotEmpty()
+                .allMatch(field -> field.name().equals("t"));
+        assertThatThrownBy(() -> schema.listFilteredValues("1", source, Set.of("t"), () -> {
+                    throw timeout;
+                }))
+                .isSameAs(timeout);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"m", "mappings"})
+    void limitsTheTotalLengthOfMappingRules(String filterName) {
+        ObjectNode analysis = Json.MAPPER.createObjectNode();
+        ArrayNode rules =
+                analysis.putObject("char_filter").putObject(filterName).putArray("mappings");
+        rules.add("a".repeat(600_000) + "=>c");
+        DefinitionLimits.checkAnalysis(analysis);
+        rules.add("b".repeat(600_000) + "=>c");
+
+        assertThatThrownBy(() -> DefinitionLimits.checkAnalysis(analysis))
+                .hasMessageContaining("more than 1048576 characters");
+    }
 
     @Test
     void limitsThePrefixesOfLongWords() {

@@ -22,6 +22,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DateFormatTest {
+    @Test
+    void limitsAlternativesOnlyInASearch() {
+        String format = "y||".repeat(32) + "y";
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> DateFormat.parseFormat(format))
+                .withMessageContaining("more than 32 alternatives");
+        assertThat(DateFormat.parseFormat(format.substring(3)).formatMillis(0)).isEqualTo("1970");
+        assertThat(DateFormat.parseFormat(format, 2).formatMillis(0)).isEqualTo("1970");
+    }
+
     @ParameterizedTest
     @CsvSource({"Europe/London, 01:30, 01:30", "Antarctica/Troll, 01:30, 01:30", "Europe/Berlin, 02:30, 00:30"})
     void prefersOffsetZeroForARepeatedLocalTime(String zone, String localTime, String expectedUtcTime) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Settings;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -20,6 +21,7 @@ class TemplatePatternTest {
         Schema schema = Schema.of(Layouts.parseLayout(Json.MAPPER.readTree(definition), null, Settings.DEFAULTS));
         byte[] source = ("{\"name\": \"coat\", \"sizes\": [" + "1,".repeat(100_000) + "1]}").getBytes(UTF_8);
 
-        assertThat(schema.listFieldValues("1", source)).anyMatch(field -> "coat".equals(field.stringValue()));
+        assertThat(schema.listFieldValues("1", source, Set.of("title"), () -> {}))
+                .anyMatch(field -> "coat".equals(field.stringValue()));
     }
 }

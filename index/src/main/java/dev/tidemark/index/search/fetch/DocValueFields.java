@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValuesType;
@@ -72,6 +73,10 @@ final class DocValueFields {
                     "[format] of [docvalue_fields] needs a date field, got [" + field.getName() + "]");
         }
         return DateFormat.DEFAULT;
+    }
+
+    Set<FieldMapping> getFields() {
+        return formatsByField.keySet();
     }
 
     boolean needsSource() {

@@ -9,6 +9,7 @@ import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.mapping.TextMapping;
 import dev.tidemark.index.search.query.FieldPatterns;
 import dev.tidemark.index.search.query.HighlightQueries;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ public final class HitDetails {
     private final FieldPatterns patterns = new FieldPatterns();
     private final DocValueFields docValueFields;
     private final Map<FieldMapping, HighlightOptions> highlightedFields = new LinkedHashMap<>();
+    private final Set<String> fieldNames = new HashSet<>();
     private final Supplier<Query> queryCompiler;
     private final Map<String, FragmentBuilder> fragmentBuilders = new LinkedHashMap<>();
     private FragmentBuilder.@Nullable SharedQuery sharedQuery;
@@ -48,6 +50,8 @@ public final class HitDetails {
         if (highlight != null) {
             parseHighlight(new JsonObjectReader(highlight, "highlight", HighlightOptions.ERROR_TYPE));
         }
+        docValueFields.getFields().forEach(field -> fieldNames.add(field.getName()));
+        highlightedFields.keySet().forEach(field -> fieldNames.add(field.getName()));
     }
 
     /** Returns null if {@code search} requests neither property. */
@@ -101,13 +105,15 @@ public final class HitDetails {
         byte[] source = BytesRef.deepCopyOf(content.source()).bytes;
         docValueFields.writeFields(
                 content.id(),
-                docValueFields.needsSource() ? groupValues(schema.listFieldValues(content.id(), source)) : Map.of(),
+                docValueFields.needsSource()
+                        ? groupValues(schema.listFieldValues(content.id(), source, fieldNames, deadlineCheck))
+                        : Map.of(),
                 generator);
         if (highlightedFields.isEmpty()) {
             return;
         }
-        Map<String, List<IndexableField>> valuesByField =
-                groupValues(schema.listFilteredValues(content.id(), mappingFilter.apply(source)));
+        Map<String, List<IndexableField>> valuesByField = groupValues(
+                schema.listFilteredValues(content.id(), mappingFilter.apply(source), fieldNames, deadlineCheck));
         if (sharedQuery == null) {
             sharedQuery = new FragmentBuilder.SharedQuery(HighlightQueries.extractTextQueries(queryCompiler.get()));
         }

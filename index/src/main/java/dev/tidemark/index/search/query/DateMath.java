@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the dates of a query, such as {@code now-1d/d} and {@code 2026-01-31||+1M}. */
 public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
+    private static final int MAX_OPERATIONS_LENGTH = 1024;
     private static final Pattern OPERATION = Pattern.compile("(?:/|([+-])(\\d{0,9}))([yMwdhHms])");
 
     public static ZoneId readZone(JsonObjectReader parameters) {
@@ -48,6 +49,9 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
     }
 
     private long applyOperations(long millis, String operations, boolean roundUp) {
+        if (operations.length() > MAX_OPERATIONS_LENGTH) {
+            throw new IllegalArgumentException("date math has more than " + MAX_OPERATIONS_LENGTH + " characters");
+        }
         ZonedDateTime time = Instant.ofEpochMilli(millis).atZone(zone);
         Matcher matcher = OPERATION.matcher(operations);
         for (int position = 0; position < operations.length(); position = matcher.end()) {

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tidemark.core.ApiException;
@@ -65,6 +66,16 @@ class QueryValueParsersTest {
         assertThat(computeMinimum(clauseCount, "-" + count)).isEqualTo(Math.max(0, clauseCount - count));
         assertThat(computeMinimum(clauseCount, count + "<50%"))
                 .isEqualTo(clauseCount <= count ? clauseCount : clauseCount / 2);
+    }
+
+    @Property(tries = 20)
+    void limitsDateMathLength(@ForAll @IntRange(min = 513, max = 5_000) int operationCount) {
+        DateMath math = new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, 0);
+
+        assertThat(math.evaluateMillis("now" + "+s".repeat(512), false)).isEqualTo(512_000);
+        assertThatThrownBy(() -> math.evaluateMillis("now" + "+s".repeat(operationCount), false))
+                .isInstanceOf(ApiException.class)
+                .hasMessageContaining("more than 1024 characters");
     }
 
     @Property(tries = 3_000)
