@@ -292,8 +292,25 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [254](254-unmarked-rollback.md) | fixed | wrong | As 208, if the rolled-back home's first leader restarts before its election. | `readpoint_unmarked_rollback` |
 | [255](255-hung-follower-becomes-leader.md) | fixed | stall | A leader hands over to a follower whose store hangs. | `logdelay_hung_follower_becomes_leader` |
 | [256](256-delete-by-query-ignores-widened-field.md) | fixed | loss | A gap in the fix of 230: `_delete_by_query` misses values that the newer generation adds to an existing field. | `rebuild_delete_by_query_ignores_widened_field` |
-| [257](257-evicted-receipt-fails-write.md) | open | promise | A write fails at a change of leader once 32 MiB of later receipts have displaced its own. | `logfaults_restarted_leader_lacks_receipt --evicted` |
+| [257](257-evicted-receipt-fails-write.md) | open | promise | A write fails at a change of leader if later receipts have displaced its own, and the leader has restarted since. | `logfaults_restarted_leader_lacks_receipt --evicted --restarted`; fixed part: `logfaults_restarted_leader_lacks_receipt --evicted` |
 | [258](258-green-gateway-refuses-writes.md) | fixed | promise | Just after a cut, a green gateway refuses writes. | `region_write_refused_after_heal` † |
+| [259](259-delete-by-query-precedes-cutover-record.md) | fixed | loss | A gap in the fix of 230: right after `PUT _mapping` or a rollback, `_delete_by_query` takes the field for absent. | `rebuild_delete_by_query_precedes_cutover_record` † |
+| [260](260-delete-by-query-ignores-widened-type.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` misses the values that a wider type adds. | `rebuild_delete_by_query_ignores_widened_type` |
+| [261](261-aborted-rebuild-loses-strict-rollback.md) | fixed | promise | A gap in the fix of 232: an aborted rebuild loses the rollback of a canary that adds a field under `dynamic: strict`. | `rebuild_aborted_rebuild_loses_strict_rollback` |
+| [262](262-load-misreads-dates.md) | fixed | wrong | `load` swaps day and month despite `--date-format`, and takes compact dates for epoch milliseconds. | `clients_load_misreads_dates` |
+| [263](263-load-ignores-added-field.md) | fixed | wrong | Through a region that has not switched, `load` leaves a new numeric field unconverted. | `clients_load_ignores_added_field` |
+| [264](264-put-mapping-hides-failure.md) | fixed | promise | `PUT _mapping` returns 200 after its timeout although its rebuild has failed. | `rebuild_put_mapping_hides_failure` |
+| [265](265-late-delete-behind-proxy.md) | fixed | loss | A `DELETE /index` on an open connection to a paused gateway deletes the recreated index. | `rebuild_late_delete_behind_proxy` |
+| [266](266-repeated-hour-and-filter-path.md) | fixed | wrong | A repeated local time in `Europe/London`, and an excluding `filter_path`, differ from OpenSearch. | `search_repeated_hour_and_filter_path_differ` |
+| [267](267-coalesced-expensive-update.md) | fixed | promise | Single writes wait for another client's small update of an expensive document. | `stress_request_delays_single_writes update` † |
+| [268](268-field-patterns-exhaust-heap.md) | fixed | crash | Field patterns expand to millions of clauses, and exhaust a gateway's heap. | `stress_field_patterns_exhaust_heap` |
+| [269](269-lagging-node-leads-after-rollback.md) | fixed | wrong | A log node that never restarted leads after a rollback of the others: a lost history meets `min_watermark`, or a deleted document is back. | `homelog_lagging_node_leads_after_rollback` `homelog_lagging_node_leads_after_rollback --forced` `homelog_lagging_node_leads_after_rollback --relays` |
+| [270](270-abandoned-leader-excludes-restored-node.md) | fixed | stall | Caused by the fix of 128: the leader of an abandoned history excludes a restored log node. | `operator_abandoned_leader_excludes_restored_node` |
+| [271](271-stalled-stores-rotate-leadership.md) | fixed | stall | Caused by the fix of 224: while every store stalls, leadership rotates and writes stop. | `logdelay_every_store_stalls` |
+| [272](272-higher-term-blocks-rejoin.md) | fixed | stall | With one of five log nodes dead, a node with a later term than the leader stays out. | `homelog_higher_term_blocks_rejoin` |
+| [273](273-high-level-create-refused.md) | fixed | promise | The high-level client can neither create a document nor update one conditionally. | `clients_high_level_create_refused` |
+| [279](279-export-skips-gap-in-longest-log.md) | fixed | loss | `export` skips a gap in the longest log, although a shorter one has those records. | `operator_export_skips_gap_in_longest_log` |
+| [280](280-large-inputs-occupy-node.md) | fixed | stall | Megabytes of date math or `mapping` rules, or date formats with hundreds of alternatives, occupy a node for seconds. | `stress_large_inputs_outlast_timeout` |
 
 ## Limits for which no fix is known
 
