@@ -40,6 +40,10 @@ each, with three and five nodes at a load of about 100 on 32 cores, all passed, 
 that waits forever. A Raft server could also hang for 60 s when it was closed while peers dialed it, which a rejoining node does
 ([disk-faults.md](disk-faults.md)). That fits too, and is fixed, but nothing shows that it was the cause.
 
+Later, 73 runs in four concurrent JVMs at a low priority on a busy machine all passed. With three JVMs on one core, 7 of 12 cases timed out. In six, the JVM was cold: the nodes resumed
+after about 30 s, and one log has 163 pre-votes that timed out. In the seventh, a follower copied three checkpoints in a row while the writer continued. So a lack of CPU time alone gives this
+symptom, which does not prove that it caused the first one.
+
 ## A race in `CatchUpIT`
 The next complete run took 21:29 and failed only in this class. One test limits a rebuild to 10 kbit/s, writes ten times
 the retention, and requires that the rebuild is still running when it cuts the link. The logs show the backfill ending
