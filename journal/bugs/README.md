@@ -309,6 +309,9 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [271](271-stalled-stores-rotate-leadership.md) | fixed | stall | Caused by the fix of 224: while every store stalls, leadership rotates and writes stop. | `logdelay_every_store_stalls` |
 | [272](272-higher-term-blocks-rejoin.md) | fixed | stall | With one of five log nodes dead, a node with a later term than the leader stays out. | `homelog_higher_term_blocks_rejoin` |
 | [273](273-high-level-create-refused.md) | fixed | promise | The high-level client can neither create a document nor update one conditionally. | `clients_high_level_create_refused` |
+| [274](274-isolated-gateway-refuses-writes.md) | fixed | promise | A gap in the fix of 258: just after its own isolation, a green gateway refuses writes. | `partition_isolated_gateway_refuses_writes` † |
+| [276](276-replaying-shard-lifts-flow-control.md) | fixed | promise | One replaying shard lifts flow control for the other indexes of its region. | `flow_replaying_shard_lifts_limit` |
+| [277](277-stream-stalls-after-source-reboot.md) | fixed | stall | A stream stalls after a quick reboot of its source. Shown only in the simulation. | none |
 | [279](279-export-skips-gap-in-longest-log.md) | fixed | loss | `export` skips a gap in the longest log, although a shorter one has those records. | `operator_export_skips_gap_in_longest_log` |
 | [280](280-large-inputs-occupy-node.md) | fixed | stall | Megabytes of date math or `mapping` rules, or date formats with hundreds of alternatives, occupy a node for seconds. | `stress_large_inputs_outlast_timeout` |
 

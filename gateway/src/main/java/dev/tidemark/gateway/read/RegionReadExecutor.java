@@ -12,6 +12,7 @@ import dev.tidemark.transport.RoleContext;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class RegionReadExecutor implements RegionReader {
     private final IndexNodeReachability reachability;
     private final RegionStatusPoller statusPoller;
     private boolean regionBehind;
+    private long lagObservedNanos;
 
     private RegionReadExecutor(RoleContext context, HomeClient home, Executor dispatcher) {
         this.context = context;
@@ -79,7 +81,11 @@ public final class RegionReadExecutor implements RegionReader {
     /** Health can turn green before the stream or this node's connections are back. Calls to home then wait for those. */
     private synchronized void observeLag(@Nullable Long lagMs, HomeClient home) {
         boolean behind = lagMs == null || lagMs > MAX_CONNECTED_LAG_MS;
-        if (regionBehind && !behind) {
+        long nowNanos = context.loop().getNanoTime();
+        // A gateway that is cut off from its relays too observes no lag meanwhile.
+        boolean wasIsolated = TimeUnit.NANOSECONDS.toMillis(nowNanos - lagObservedNanos) > MAX_CONNECTED_LAG_MS;
+        lagObservedNanos = nowNanos;
+        if ((regionBehind || wasIsolated) && !behind) {
             home.restartRouteTimeout();
         }
         regionBehind = behind;

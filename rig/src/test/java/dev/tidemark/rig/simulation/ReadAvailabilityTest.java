@@ -257,18 +257,20 @@ class ReadAvailabilityTest {
         assertThat(disks.relayLog.listFiles()).doesNotContainAnyElementsOf(earlierFiles);
     }
 
-    @Test
-    void holdsARequestToHomeForAGatewayThatReconnectsAfterItsRelays() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsARequestToHomeForAGatewayThatReconnectsAfterItsRelays(boolean onlyGatewayIsolated) {
         startCluster(1, Map.of());
         BiPredicate<String, String> crossesWan =
                 (from, to) -> from.startsWith(SizedRegion.NAME) != to.startsWith(SizedRegion.NAME);
-        cluster.getNetwork().setPartition(crossesWan);
+        BiPredicate<String, String> involvesGateway = (from, to) -> (from + to).contains("gateway");
+        cluster.getNetwork().setPartition(onlyGatewayIsolated ? involvesGateway : crossesWan);
         runForSeconds(2);
         CompletableFuture<?> refused = getGateway().callHome(new GetCatalogRequest());
         runForSeconds(5);
         assertThat(refused).isCompletedExceptionally();
 
-        cluster.getNetwork().setPartition(crossesWan.and((from, to) -> (from + to).contains("gateway")));
+        cluster.getNetwork().setPartition(crossesWan.and(involvesGateway));
         assertBecomesFresh(Workload.MAIN_INDEX);
         // The gateway's health comes from a status that it polls.
         runForSeconds(1);
