@@ -562,3 +562,12 @@ and compared the testers' scripts with their copies. It ran nothing, so results 
 | `clients_migration_copy_into_used_index.py`, against the tester's | Likewise, it deletes the index before a repeated copy. Stricter otherwise: it adds an alias, and the reverse copy must succeed and match in every document. |
 | `point_advance`, `RestoredHomeTest`, `ReseedPlannerTest`, `FollowerAppenderTest`, `ApiContractIT`, `DocumentReaderTest`, `stress_accepted_documents_delay_replicas.py` | Stricter. They keep their cases, and gain a fault, cases or assertions. |
 | The other tests, fixtures, scripts and copies | As strict. They follow new parameters, share support code, or gain cases and options. |
+
+## Changes since `9eb06a8a`
+
+These have had no second reader.
+
+- `HomeRoleTest.suspectsARollbackOnALeaderThatHasNotRestartedWithTheMajority` replaces the unit test of 254, whose rule the fix of 269 removed. The script of 254 is unchanged.
+- `FrameSenderTest` keeps its assertion on an echo of the previous process, and adds that the credit is refused (277).
+- The mock gateway of `CommandAliasTest` answers the route that `load` now uses (263). `SearchServer` answers catalog requests (259).
+- The expected results of an excluding `filter_path` follow OpenSearch (266).

@@ -310,10 +310,13 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [272](272-higher-term-blocks-rejoin.md) | fixed | stall | With one of five log nodes dead, a node with a later term than the leader stays out. | `homelog_higher_term_blocks_rejoin` |
 | [273](273-high-level-create-refused.md) | fixed | promise | The high-level client can neither create a document nor update one conditionally. | `clients_high_level_create_refused` |
 | [274](274-isolated-gateway-refuses-writes.md) | fixed | promise | A gap in the fix of 258: just after its own isolation, a green gateway refuses writes. | `partition_isolated_gateway_refuses_writes` † |
+| [275](275-lost-tick-published-after-restore.md) | open | stall | Two relays that follow a restored home publish a lost tick, and their region answers 503 until a re-seed. An unmerged patch is beside the entry. | `readpoint_lost_tick_published_after_restore` |
 | [276](276-replaying-shard-lifts-flow-control.md) | fixed | promise | One replaying shard lifts flow control for the other indexes of its region. | `flow_replaying_shard_lifts_limit` |
 | [277](277-stream-stalls-after-source-reboot.md) | fixed | stall | A stream stalls after a quick reboot of its source. Shown only in the simulation. | none |
+| [278](278-power-loss-after-reseed.md) | open | stall | A power loss just after a re-seed arrives stops a cut-off region's reads. Shown only in the simulation. | none |
 | [279](279-export-skips-gap-in-longest-log.md) | fixed | loss | `export` skips a gap in the longest log, although a shorter one has those records. | `operator_export_skips_gap_in_longest_log` |
 | [280](280-large-inputs-occupy-node.md) | fixed | stall | Megabytes of date math or `mapping` rules, or date formats with hundreds of alternatives, occupy a node for seconds. | `stress_large_inputs_outlast_timeout` |
+| [281](281-three-seeds-fail.md) | open | promise | Three simulated runs fail with no established cause: two without ticks after a log node's drain, and one at a cutover. | none |
 
 ## Limits for which no fix is known
 
@@ -349,18 +352,19 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 Suspected losses and wrong answers come first. Most are from reading.
 
-- Positions do not jump when a lagging node that never restarted leads after `--force-recovery` on an old disk. The last log node to recover from a rollback may open an unmarked epoch (208; seven reboots did not show it).
-- A partitioned relay with an unpublished lost tail may propose its ticks after its peers have passed a restore (196). An abandoned leader that the restored topology lacks may exclude restored nodes (128).
-- `export` reads only the longest remote log, and only warns of a gap in it (239). It replaces line breaks in `_source` with spaces.
-- An index change that was abandoned at a paused gateway is executed late if a proxy keeps the connection open (156).
-- `PUT _mapping` returned 200 after its timeout although its rebuild had failed (216; seen once).
-- Differences from OpenSearch: empty containers under an excluding `filter_path`; ambiguous local times in `Antarctica/Troll`; an unpaired surrogate in a name gets 400. A refused `phrase_prefix` in seed 7000 of the differential test did not recur.
-- Leadership may rotate if every store stalls for 4.8 s (224). A joining node's admission may wait for TCP's backoff, and counts its lag in entries, not bytes. With one of five log nodes dead, a rebooted one with a higher term waits for an election.
+- A rollback's mark may be lost if a store is flushed between the first entry of a term and its epoch (269).
+- A preview may expose more of a hidden field after a change of only the analysis settings.
+- With home down, `export` may take the last records of a region that already follows a restored home (239).
+- An abandoned index change is still executed late if it waited inside a proxy, or on a paused machine (265).
+- On shared cores, `operator_gateway_added_after_backup` (503 after the re-seed) and `operator_dead_relays_with_lagging_survivor` (no takeover shown) each failed once. Neither recurred on cores of its own, and no cause is known.
+- A refused `phrase_prefix` in seed 7000 of the differential test did not recur.
+- Highlights parse each hit whole, and many date formats within the limit may outlast a timeout (280). Resets after a follower's pause may lengthen its reply timeout (191).
+- A joining node's admission may wait for TCP's backoff, and counts its lag in entries, not bytes. With one of five log nodes dead, a rebooted one with a higher term waits for an election.
 - A relay frees its log only once a write fails (248), so on a shared volume the shards fail first. With full disks, deleting one index made another answer 503 for 2 s (seen once).
-- One follower with a hung store made a rebuild take 66 s instead of 12 (179; seen once). One replaying shard may lift flow control for its region (197). A replica may copy files instead of replaying across a jump of positions.
-- A small update of an expensive document is coalesced with other clients' writes, which then wait for its analysis (141; 3.0 s against 1.7 s, unconfirmed). A stalled region may throttle such documents.
+- One follower with a hung store made a rebuild take 66 s instead of 12 (179; seen once). A replica may copy files instead of replaying across a jump of positions.
+- A stalled region may throttle expensive documents (141).
 - One of run 12's lags of about 4 s has no record (83). In the simulation, a constant added delay of 700 ms gives a burst 6.5 s of lag. Inside a region, a stream whose queue exceeds 3 s times out, and is sent again.
 - One thread copies points in time to disk: one waited 118 s (56). One `_msearch` of 150 heavy items gets 429 for most of them. Single library calls can exceed SE-07's 100 ms. A second large response on a connection is decoded on a transport thread (220).
-- Searches with 4,000 `exists` patterns over 990 fields took 18 s. A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. File mappings still rose with 900 replicas. Updates of one expensive document got 429 for 281 of 300 bulk items.
+- A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. File mappings still rose with 900 replicas. Updates of one expensive document got 429 for 281 of 300 bulk items.
 - During a rolling upgrade, a region that missed a rollback may not switch until its index nodes are upgraded (169, 232). After the restore of a mixed cluster, the node of 0.2.0 was not healthy within 45 s (seen once).
 - Not measured: 30,000 writes/s; the cost of the new flow control and CPU shares at peak load; the scan of sources for field patterns in a large generation of indexing version 1 or 2. The demo is untried on 5 to 11 cores.

@@ -24,7 +24,9 @@ class CommandAliasTest {
     @BeforeEach
     void startGateway() throws IOException {
         gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        addResponse("/items/_mapping", "{'items_v2': {'mappings': {'properties': {'price': {'type': 'double'}}}}}");
+        addResponse(
+                "/items/_rebuild/_mapping",
+                "{'items_v2': {'mappings': {'properties': {'price': {'type': 'double'}}}}}");
         addResponse("/items/_alias", "{'items_v2': {'aliases': {'items': {}}}}");
         addResponse("/items/_rebuild/_rollback", "{'generation': 3}");
         addResponse("/_replication", "{'regions': {'eu': {'generations': {'items_v2': 3}}}}");
