@@ -565,9 +565,8 @@ and compared the testers' scripts with their copies. It ran nothing, so results 
 
 ## Changes since `9eb06a8a`
 
-These have had no second reader.
+An independent model read the changed lines through `64c69b97`, and found no limit, timing, workload or seed eased. It did not read the change of `CommandAliasTest`.
 
-- `HomeRoleTest.suspectsARollbackOnALeaderThatHasNotRestartedWithTheMajority` replaces the unit test of 254, whose rule the fix of 269 removed. The script of 254 is unchanged.
+- `HomeRoleTest.suspectsARollbackOnALeaderThatHasNotRestartedWithTheMajority` replaces the unit test of 254, whose rule the fix of 269 removed. It is less strict: it has no second restart, and does not assert that an ordinary failover sets no mark. The script of 254 is unchanged.
 - `FrameSenderTest` keeps its assertion on an echo of the previous process, and adds that the credit is refused (277).
 - The mock gateway of `CommandAliasTest` answers the route that `load` now uses (263). `SearchServer` answers catalog requests (259).
-- The expected results of an excluding `filter_path` follow OpenSearch (266).

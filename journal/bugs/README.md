@@ -352,7 +352,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 Suspected losses and wrong answers come first. Most are from reading.
 
-- A rollback's mark may be lost if a store is flushed between the first entry of a term and its epoch (269).
+- A rollback's mark may be lost if a store is flushed between the first entry of a term and its epoch (269). One node that returns with a later term may set a needless mark (272).
 - A preview may expose more of a hidden field after a change of only the analysis settings.
 - With home down, `export` may take the last records of a region that already follows a restored home (239).
 - An abandoned index change is still executed late if it waited inside a proxy, or on a paused machine (265).
