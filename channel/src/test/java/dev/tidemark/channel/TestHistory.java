@@ -43,13 +43,13 @@ public final class TestHistory {
     public Batch addCatalog(Settings settings, long epochId) {
         List<History.Epoch> epochs = new ArrayList<>(catalog.history().epochs());
         epochs.add(new History.Epoch(epochId, nextSeqNo));
-        catalog = new Catalog(nextSeqNo++, new History(epochs), catalog.topology(), List.of(), settings);
+        catalog = Catalog.create(nextSeqNo++, new History(epochs), catalog.topology(), List.of(), settings);
         return addRecords(List.of(new CatalogRecord(catalog), createTick()));
     }
 
     /** Adds a catalog record with {@code topology}, in a new epoch. */
     public Batch addTopology(Topology topology) {
-        catalog = new Catalog(catalog.seqNo(), catalog.history(), topology, List.of(), catalog.settings());
+        catalog = Catalog.create(catalog.seqNo(), catalog.history(), topology, List.of(), catalog.settings());
         return addCatalog(catalog.settings());
     }
 
@@ -58,7 +58,7 @@ public final class TestHistory {
         long firstSeqNo = nextSeqNo;
         History history = new History(
                 catalog.history().appendEpoch(random.nextLong(), seqNo).epochs(), seqNo);
-        catalog = new Catalog(seqNo, history, catalog.topology(), List.of(), catalog.settings());
+        catalog = Catalog.create(seqNo, history, catalog.topology(), List.of(), catalog.settings());
         nextSeqNo = seqNo + 1;
         Batch batch = addRecords(List.of(new CatalogRecord(catalog), createTick()));
         batches.set(batches.size() - 1, new Batch(firstSeqNo, batch.lastSeqNo(), batch.tick(), batch.payload()));
@@ -70,7 +70,7 @@ public final class TestHistory {
         long firstSeqNo = nextSeqNo;
         nextSeqNo += History.SKIPPED_SEQ_NO_COUNT - 1;
         History history = catalog.history().appendEpoch(random.nextLong(), firstSeqNo);
-        catalog = new Catalog(nextSeqNo++, history, catalog.topology(), List.of(), catalog.settings());
+        catalog = Catalog.create(nextSeqNo++, history, catalog.topology(), List.of(), catalog.settings());
         Batch batch = addRecords(List.of(new CatalogRecord(catalog), createTick()));
         batches.set(batches.size() - 1, new Batch(firstSeqNo, batch.lastSeqNo(), batch.tick(), batch.payload()));
     }

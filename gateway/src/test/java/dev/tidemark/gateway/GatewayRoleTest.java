@@ -73,7 +73,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
             Map.of("eu", List.of(List.of("a", "b"))));
     private static final long EPOCH_ID = 7;
     private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(EPOCH_ID, 0, 0);
-    private static final Catalog CATALOG = new Catalog(
+    private static final Catalog CATALOG = Catalog.create(
             1,
             History.EMPTY.appendEpoch(EPOCH_ID, 1),
             TOPOLOGY,

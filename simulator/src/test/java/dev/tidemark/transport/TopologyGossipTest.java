@@ -74,9 +74,9 @@ class TopologyGossipTest {
         Membership restored = new Membership(CONFIGURED, "a");
         restored.offerSnapshot(new Membership.Snapshot(reseedSeqNo, lostHistory, CURRENT));
         restored.observeHomeCatalog(
-                new Catalog(restoredSeqNo, restoredHistory, CONFIGURED, List.of(), Settings.DEFAULTS));
+                Catalog.create(restoredSeqNo, restoredHistory, CONFIGURED, List.of(), Settings.DEFAULTS));
         restored.offerSnapshot(new Membership.Snapshot(reseedSeqNo, lostHistory, CURRENT));
-        restored.observeCatalog(new Catalog(reseedSeqNo, lostHistory, CURRENT, List.of(), Settings.DEFAULTS));
+        restored.observeCatalog(Catalog.create(reseedSeqNo, lostHistory, CURRENT, List.of(), Settings.DEFAULTS));
 
         assertThat(restored.getTopology()).isEqualTo(CONFIGURED);
     }
@@ -182,7 +182,7 @@ class TopologyGossipTest {
     }
 
     private static Catalog createCatalog(long seqNo, long epochId, Topology topology) {
-        return new Catalog(
+        return Catalog.create(
                 seqNo, new History(List.of(new History.Epoch(epochId, 1))), topology, List.of(), Settings.DEFAULTS);
     }
 

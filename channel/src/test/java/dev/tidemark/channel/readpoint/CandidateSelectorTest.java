@@ -283,7 +283,7 @@ class CandidateSelectorTest {
                 index.activeGenerations(),
                 null);
         Catalog catalog =
-                new Catalog(1, History.EMPTY, new Topology("us", List.of()), List.of(rolledBack), Settings.DEFAULTS);
+                Catalog.create(1, History.EMPTY, new Topology("us", List.of()), List.of(rolledBack), Settings.DEFAULTS);
         catalogs = seqNo -> Optional.of(catalog).filter(_ -> seqNo > 0);
         report("former-holder", createReplica(1, 0, FOLLOWING, 0, 4));
         assertThat(selectTickNumber(10)).isEmpty();
@@ -315,7 +315,7 @@ class CandidateSelectorTest {
         IndexMetadata index = SimulatedRegion.createIndex(seqNo == 1 ? 1 : 2, 2);
         IndexMetadata template = SimulatedRegion.createIndex(1, 1);
         IndexMetadata other = new IndexMetadata(2, "other", template.generations(), template.activeGenerations(), null);
-        return Optional.of(new Catalog(
+        return Optional.of(Catalog.create(
                 seqNo,
                 History.EMPTY,
                 new Topology("us", List.of()),

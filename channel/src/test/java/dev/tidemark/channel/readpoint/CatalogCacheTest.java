@@ -40,7 +40,7 @@ class CatalogCacheTest {
             relay.endpoint().onRequest(CatalogRequest.class, relay.loop(), (_, request) -> {
                 askedRelays.add(name);
                 return CompletableFuture.completedFuture(
-                        new Catalog(request.seqNo(), History.EMPTY, topology, List.of(), Settings.DEFAULTS));
+                        Catalog.create(request.seqNo(), History.EMPTY, topology, List.of(), Settings.DEFAULTS));
             });
         }
         CatalogCache cache = new CatalogCache(network.startRole("a", Role.INDEX, Settings.DEFAULTS));
@@ -64,8 +64,8 @@ class CatalogCacheTest {
                 .onRequest(
                         CatalogRequest.class,
                         relay.loop(),
-                        (_, request) -> CompletableFuture.completedFuture(
-                                new Catalog(request.seqNo(), History.EMPTY, TOPOLOGY, List.of(), Settings.DEFAULTS)));
+                        (_, request) -> CompletableFuture.completedFuture(Catalog.create(
+                                request.seqNo(), History.EMPTY, TOPOLOGY, List.of(), Settings.DEFAULTS)));
         CatalogCache cache = new CatalogCache(network.startRole("node", Role.INDEX, Settings.DEFAULTS));
         long pointCatalogSeqNo = 2;
         cache.fetchCatalog(1);

@@ -30,7 +30,7 @@ class LaggingReplicaCacheTest {
                 Map.of());
         IndexMetadata index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
         Catalog catalog =
-                new Catalog(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);
+                Catalog.create(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);
         Map<String, List<ReplicaStatus>> replicas = new TreeMap<>(Map.of(
                 "holder", List.of(createStatus(serving, point), createStatus(new ShardId(1, 2, 0))),
                 "late", List.of(createStatus(serving, new Tick(10, 1, 1))),

@@ -94,7 +94,7 @@ class ServedHistoryTest {
         SimulatedRegion.RELAYS.forEach(relay -> region.network.getProcess(relay).kill());
         Catalog previous = region.catalog;
         region.homeHistory = history;
-        region.catalog = new Catalog(1, history, previous.topology(), previous.indexes(), previous.settings());
+        region.catalog = Catalog.create(1, history, previous.topology(), previous.indexes(), previous.settings());
         SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
     }
 }

@@ -85,7 +85,7 @@ final class SimulatedRegion {
         GATEWAYS.forEach(name -> nodes.add(createNode(name, Role.GATEWAY)));
         LEAF_RELAYS.forEach(name -> nodes.add(createNode(name, Role.RELAY)));
         Topology topology = new Topology("us", nodes);
-        catalog = new Catalog(1, homeHistory, topology, List.of(createIndex(1, 1)), Settings.DEFAULTS);
+        catalog = Catalog.create(1, homeHistory, topology, List.of(createIndex(1, 1)), Settings.DEFAULTS);
         this.simulation = simulation;
         network = new SimulatedNetwork(simulation, topology);
         simulation.createLoop().schedulePeriodically(Duration.ofMillis(100), () -> {
@@ -140,7 +140,7 @@ final class SimulatedRegion {
         commitNanoTimes.add(simulation.getNanoTime());
         long seqNo = getCommittedTick().seqNo() - 1;
         laterCatalogs.add(
-                new Catalog(seqNo, catalog.history(), factory.apply(seqNo), catalog.indexes(), Settings.DEFAULTS));
+                Catalog.create(seqNo, catalog.history(), factory.apply(seqNo), catalog.indexes(), Settings.DEFAULTS));
     }
 
     private Stream<Catalog> streamReceivedCatalogs() {

@@ -24,7 +24,7 @@ class DecodedBatchTest {
         Layout layout = new Layout(1, 0, false, "x".repeat(1 << 20), "{}");
         IndexMetadata index = new IndexMetadata(
                 1, "items", List.of(new Generation(1, 1, layout, Generation.Source.HOME, Map.of())), Map.of(), null);
-        Catalog catalog = new Catalog(
+        Catalog catalog = Catalog.create(
                 1, History.EMPTY.appendEpoch(7, 1), new Topology("us", List.of()), List.of(index), Settings.DEFAULTS);
 
         List<LogRecord> records = DecodedBatch.decodeBatch(

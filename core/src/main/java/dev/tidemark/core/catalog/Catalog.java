@@ -5,23 +5,71 @@ import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
  * The whole control-plane state, as of the catalog record at {@code seqNo}. Immutable; only home derives a new one.
  *
  * @param settings the cluster settings that an operator changed at run time
+ * @param clusterVersion the committed version; see {@link #supports}
  */
-public record Catalog(long seqNo, History history, Topology topology, List<IndexMetadata> indexes, Settings settings) {
+public record Catalog(
+        long seqNo,
+        History history,
+        Topology topology,
+        List<IndexMetadata> indexes,
+        Settings settings,
+        ClusterVersion clusterVersion) {
     /** The version of the files that hold a catalog: the document store, the channel's segments and the register. */
     public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, 3);
 
     /** The highest indexing version that release 0.2.0 has. */
     public static final int MIXED_INDEXING_VERSION = 2;
 
+    public Catalog {
+        // Catalogs of release 0.3.0 and earlier lack the component.
+        clusterVersion = Objects.requireNonNullElse(clusterVersion, ClusterVersion.V0_3);
+    }
+
+    /** Returns a catalog of the latest cluster version that has no predecessor. A successor comes from the {@code with} methods, which keep the other components. */
+    public static Catalog create(
+            long seqNo, History history, Topology topology, List<IndexMetadata> indexes, Settings settings) {
+        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST);
+    }
+
     /** Returns the catalog before the first record. */
     public static Catalog createEmpty(Topology topology) {
-        return new Catalog(0, History.EMPTY, topology, List.of(), Settings.DEFAULTS);
+        return create(0, History.EMPTY, topology, List.of(), Settings.DEFAULTS).withClusterVersion(ClusterVersion.V0_3);
+    }
+
+    /** Returns whether the formats and behaviour of {@code version} may be used. No build without them ever receives such a catalog, or a record after it. */
+    public boolean supports(ClusterVersion version) {
+        return clusterVersion.isAtLeast(version);
+    }
+
+    public Catalog withSeqNo(long newSeqNo) {
+        return new Catalog(newSeqNo, history, topology, indexes, settings, clusterVersion);
+    }
+
+    public Catalog withHistory(History newHistory) {
+        return new Catalog(seqNo, newHistory, topology, indexes, settings, clusterVersion);
+    }
+
+    public Catalog withTopology(Topology newTopology) {
+        return new Catalog(seqNo, history, newTopology, indexes, settings, clusterVersion);
+    }
+
+    public Catalog withIndexes(List<IndexMetadata> newIndexes) {
+        return new Catalog(seqNo, history, topology, newIndexes, settings, clusterVersion);
+    }
+
+    public Catalog withSettings(Settings newSettings) {
+        return new Catalog(seqNo, history, topology, indexes, newSettings, clusterVersion);
+    }
+
+    public Catalog withClusterVersion(ClusterVersion newClusterVersion) {
+        return new Catalog(seqNo, history, topology, indexes, settings, newClusterVersion);
     }
 
     public boolean exceedsMixedIndexingVersion() {
@@ -31,7 +79,7 @@ public record Catalog(long seqNo, History history, Topology topology, List<Index
     }
 
     public Catalog withoutIndexes() {
-        return new Catalog(seqNo, history, topology, List.of(), settings);
+        return withIndexes(List.of());
     }
 
     /** Returns the catalog at {@code newSeqNo}, in which {@code replacement} replaces the index with its id. */
@@ -39,7 +87,7 @@ public record Catalog(long seqNo, History history, Topology topology, List<Index
         List<IndexMetadata> newIndexes = indexes.stream()
                 .map(index -> index.id() == replacement.id() ? replacement : index)
                 .toList();
-        return new Catalog(newSeqNo, history, topology, newIndexes, settings);
+        return withSeqNo(newSeqNo).withIndexes(newIndexes);
     }
 
     /** Returns the index that has {@code name} as its name or as an alias. */

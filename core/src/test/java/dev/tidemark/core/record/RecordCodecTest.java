@@ -110,7 +110,7 @@ class RecordCodecTest {
                 new Layout(1, 0, true, "{}", "{}"),
                 Generation.Source.HOME,
                 Map.of("eu", List.of(List.of("eu-1"))));
-        Catalog catalog = new Catalog(
+        Catalog catalog = Catalog.create(
                 5,
                 new History(List.of(new History.Epoch(-9, 1))),
                 new Topology("eu", List.of(node)),

@@ -80,8 +80,7 @@ record GenerationPreview(String indexName, String region, int publicNumber) {
                                 + held.stream().map(Generation::publicNumber).toList()));
         IndexMetadata previewed =
                 index.withGenerations(index.generations(), Map.of(region, generation.number()), index.rebuild());
-        return new Catalog(
-                catalog.seqNo(), catalog.history(), catalog.topology(), List.of(previewed), catalog.settings());
+        return catalog.withIndexes(List.of(previewed));
     }
 
     private record PreviewSession(ReadSession session, Catalog catalog, String region) implements ReadSession {

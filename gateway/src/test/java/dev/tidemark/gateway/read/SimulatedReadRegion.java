@@ -153,7 +153,8 @@ final class SimulatedReadRegion {
                 Generation.Source.HOME,
                 Map.of("eu", placement));
         index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
-        catalog = new Catalog(1, History.EMPTY.appendEpoch(EPOCH_ID, 1), topology, List.of(index), Settings.DEFAULTS);
+        catalog =
+                Catalog.create(1, History.EMPTY.appendEpoch(EPOCH_ID, 1), topology, List.of(index), Settings.DEFAULTS);
         RELAYS.forEach(this::startRelay);
         indexNodes.forEach((name, node) -> {
             RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
@@ -217,7 +218,7 @@ final class SimulatedReadRegion {
 
     /** Returns the first catalog of another history, which repeats the positions from the beginning. */
     Catalog replaceHistory() {
-        catalog = new Catalog(
+        catalog = Catalog.create(
                 1, History.EMPTY.appendEpoch(EPOCH_ID + 1, 1), catalog.topology(), List.of(), Settings.DEFAULTS);
         point = new Tick(1, 1, 1);
         return catalog;

@@ -57,7 +57,7 @@ class GenerationPreviewTest {
         IndexMetadata index = new IndexMetadata(
                 1, "items", List.of(active, createGeneration(2, previewedMappings)), Map.of("eu", 1), null);
         Catalog catalog =
-                new Catalog(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);
+                Catalog.create(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);
         ReadSession session = (ReadSession) Proxy.newProxyInstance(
                 ReadSession.class.getClassLoader(),
                 new Class<?>[] {ReadSession.class},

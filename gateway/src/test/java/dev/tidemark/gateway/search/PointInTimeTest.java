@@ -35,7 +35,7 @@ class PointInTimeTest {
                 1, 1, new Layout(1, 0, false, "{}", "{}"), Generation.Source.HOME, Map.of(), publicNumber);
         IndexMetadata index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
         Catalog catalog =
-                new Catalog(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);
+                Catalog.create(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);
         Map<String, Object> resultsByMethod =
                 Map.of("getCatalog", catalog, "getActiveGeneration", generation, "getWatermark", 2L);
         return (ReadSession) Proxy.newProxyInstance(

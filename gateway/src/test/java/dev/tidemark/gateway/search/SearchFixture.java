@@ -146,7 +146,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 layout,
                 Generation.Source.HOME,
                 Map.of("eu", Collections.nCopies(layout.shardCount(), List.of("eu-1"))));
-        catalog = new Catalog(
+        catalog = Catalog.create(
                 1,
                 History.EMPTY,
                 topology,
@@ -193,7 +193,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 Map.of());
         IndexMetadata rebuilding = index.withGenerations(
                 List.of(index.generations().getFirst(), target), Map.of("eu", 1, "us", otherRegionGeneration), rebuild);
-        catalog = new Catalog(3, History.EMPTY, previous.topology(), List.of(rebuilding), Settings.DEFAULTS);
+        catalog = Catalog.create(3, History.EMPTY, previous.topology(), List.of(rebuilding), Settings.DEFAULTS);
     }
 
     /** Parses JSON that is written with single quotes. */

@@ -81,12 +81,11 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
     private AppliedState advanceState(AppliedState saved, long epochId) {
         long seqNo = saved.seqNo() + (followsClock() ? 2 : History.SKIPPED_SEQ_NO_COUNT);
         History history = saved.catalog().history().appendEpoch(epochId, saved.seqNo() + 1);
-        Catalog catalog = new Catalog(
-                seqNo,
-                followsClock() ? history.appendEpoch(epochId, seqNo) : history,
-                replacesTopology ? config.topology() : saved.catalog().topology(),
-                saved.catalog().indexes(),
-                saved.catalog().settings());
+        Catalog catalog = saved.catalog()
+                .withSeqNo(seqNo)
+                .withHistory(followsClock() ? history.appendEpoch(epochId, seqNo) : history)
+                .withTopology(
+                        replacesTopology ? config.topology() : saved.catalog().topology());
         if (replacesTopology) {
             catalog = new CatalogEditor(catalog, seqNo, config.settings().get(HomeSettings.REPLICAS_BY_REGION))
                     .replaceGenerations(0);

@@ -55,7 +55,7 @@ public final class AliasEditor {
         checkAliases(indexes);
         return indexes.equals(catalog.indexes())
                 ? catalog
-                : new Catalog(seqNo, catalog.history(), catalog.topology(), indexes, catalog.settings());
+                : catalog.withSeqNo(seqNo).withIndexes(indexes);
     }
 
     private static void checkAliases(List<IndexMetadata> indexes) {

@@ -72,7 +72,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         removedKeys.forEach(merged::remove);
         return merged.equals(catalog.settings().values())
                 ? catalog
-                : new Catalog(seqNo, catalog.history(), catalog.topology(), catalog.indexes(), new Settings(merged));
+                : catalog.withSeqNo(seqNo).withSettings(new Settings(merged));
     }
 
     /** Begins the next generation. A region that is not {@code reachable} keeps its active one and blocks nothing. */
@@ -539,6 +539,6 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     private Catalog replaceIndexes(Stream<IndexMetadata> indexes) {
         List<IndexMetadata> sorted =
                 indexes.sorted(Comparator.comparingLong(IndexMetadata::id)).toList();
-        return new Catalog(seqNo, catalog.history(), catalog.topology(), sorted, catalog.settings());
+        return catalog.withSeqNo(seqNo).withIndexes(sorted);
     }
 }

@@ -278,7 +278,7 @@ public final class MembershipEditor {
     private Catalog createCatalog(Topology nextTopology, List<IndexMetadata> indexes) {
         return nextTopology.equals(topology) && indexes.equals(catalog.indexes())
                 ? catalog
-                : new Catalog(editor.seqNo(), catalog.history(), nextTopology, indexes, catalog.settings());
+                : catalog.withSeqNo(editor.seqNo()).withTopology(nextTopology).withIndexes(indexes);
     }
 
     private static <V> Map<String, V> removeKey(Map<String, V> map, String key) {

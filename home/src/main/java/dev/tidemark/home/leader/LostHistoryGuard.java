@@ -58,9 +58,7 @@ public final class LostHistoryGuard {
                     "writes continue after seq_no {}, because the regions {} or unknown ones may hold later positions than home",
                     seqNo,
                     unverifiedRegions);
-            var _ = proposer.proposeCatalog(
-                    new Catalog(seqNo, catalog.history(), catalog.topology(), catalog.indexes(), catalog.settings()),
-                    null);
+            var _ = proposer.proposeCatalog(catalog.withSeqNo(seqNo), null);
         }
     }
 

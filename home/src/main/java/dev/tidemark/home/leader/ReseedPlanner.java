@@ -39,8 +39,8 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
         Catalog current = editor.catalog();
         History history =
                 new History(current.history().appendEpoch(epochId, seqNo).epochs(), seqNo);
-        Catalog reseeded = new Catalog(
-                seqNo, history, renewVotingSets(current.topology(), seqNo), current.indexes(), current.settings());
+        Catalog reseeded =
+                current.withSeqNo(seqNo).withHistory(history).withTopology(renewVotingSets(current.topology(), seqNo));
         return new CatalogEditor(reseeded, seqNo, editor.replicaCountsByRegion()).replaceGenerations(highestGeneration);
     }
 

@@ -129,8 +129,7 @@ public final class Proposer {
         if (catalog.history().endsWithRestore(applied.seqNo())) {
             nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
         }
-        epochCommitted = proposeCatalog(
-                new Catalog(nextSeqNo, history, catalog.topology(), catalog.indexes(), catalog.settings()), null);
+        epochCommitted = proposeCatalog(catalog.withSeqNo(nextSeqNo).withHistory(history), null);
     }
 
     /** Returns the newest proposed catalog, which may not be committed yet. */

@@ -84,7 +84,7 @@ class BackupTest {
     private void writeCheckpoint(long seqNo) throws IOException {
         checkpoint = directory.resolve("checkpoint-" + seqNo);
         Catalog empty =
-                new Catalog(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
+                Catalog.create(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
         Catalog catalog = new CatalogEditor(empty, 3, Map.of())
                 .createIndex("items", Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS));
         Tick tick = new Tick(seqNo, 3, 3);

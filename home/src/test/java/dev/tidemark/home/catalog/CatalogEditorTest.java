@@ -148,7 +148,7 @@ class CatalogEditorTest {
                 index.activeGenerations(),
                 CatalogEditor.getRebuild(index).withFallback(null));
         Catalog rolledBack = createEditor(
-                        new Catalog(canary.seqNo(), canary.history(), TOPOLOGY, List.of(stored), canary.settings()))
+                        Catalog.create(canary.seqNo(), canary.history(), TOPOLOGY, List.of(stored), canary.settings()))
                 .rollBackRebuild("items");
         assertThat(rolledBack.getIndex("items").getTargetGeneration().layout()).isEqualTo(SINGLE_COPY);
         assertThatThrownBy(() -> createEditor(rolledBack).rollBackRebuild("items"))

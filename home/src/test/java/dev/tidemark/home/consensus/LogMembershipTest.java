@@ -192,7 +192,7 @@ class LogMembershipTest {
         for (Node node : cluster.listNodes()) {
             node.context()
                     .membership()
-                    .observeCatalog(new Catalog(seqNo, History.EMPTY, topology, List.of(), Settings.DEFAULTS));
+                    .observeCatalog(Catalog.create(seqNo, History.EMPTY, topology, List.of(), Settings.DEFAULTS));
         }
     }
 }

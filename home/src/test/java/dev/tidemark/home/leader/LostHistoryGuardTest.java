@@ -52,7 +52,7 @@ class LostHistoryGuardTest {
         AppliedState saved = home.getApplied();
         long seqNo = saved.seqNo() + (skipsPositions ? History.SKIPPED_SEQ_NO_COUNT : 2);
         History history = saved.catalog().history().appendEpoch(7, saved.seqNo() + 1);
-        Catalog catalog = new Catalog(
+        Catalog catalog = Catalog.create(
                 seqNo,
                 skipsPositions ? history : history.appendEpoch(7, seqNo),
                 saved.catalog().topology(),
@@ -79,7 +79,7 @@ class LostHistoryGuardTest {
                 saved.position(),
                 saved.seqNo(),
                 saved.tick(),
-                new Catalog(
+                Catalog.create(
                         saved.catalog().seqNo(),
                         history,
                         saved.catalog().topology(),

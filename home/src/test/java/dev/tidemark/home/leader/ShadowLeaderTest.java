@@ -31,7 +31,7 @@ class ShadowLeaderTest {
     @Test
     void repeatsEachKindOfWriteAgainstAStoreThatIsAhead() {
         Catalog empty =
-                new Catalog(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
+                Catalog.create(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
         Catalog catalog = new CatalogEditor(empty, 3, Map.of())
                 .createIndex("items", Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS));
         Batch batch = Batch.encodeRecords(List.of(

@@ -152,7 +152,7 @@ final class ModelHome {
         Rebuild rebuild = new Rebuild(
                 highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of(), null, 0, Map.of());
         IndexMetadata index = new IndexMetadata(INDEX_ID, "listings", generations, activeGenerations, rebuild);
-        Catalog catalog = new Catalog(++seqNo, history, topology, List.of(index), Settings.DEFAULTS);
+        Catalog catalog = Catalog.create(++seqNo, history, topology, List.of(index), Settings.DEFAULTS);
         catalogs.put(seqNo, catalog);
         appendBatch(List.of(new CatalogRecord(catalog), createTick()));
     }

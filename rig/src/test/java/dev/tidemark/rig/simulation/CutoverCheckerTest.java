@@ -75,7 +75,7 @@ class CutoverCheckerTest {
         Generation generation = new Generation(
                 number, 1, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of(), publicNumber);
         IndexMetadata index = new IndexMetadata(1, "listings", List.of(generation), Map.of("eu", number), null);
-        Catalog catalog = new Catalog(seqNo, History.EMPTY, topology, List.of(index), Settings.DEFAULTS);
+        Catalog catalog = Catalog.create(seqNo, History.EMPTY, topology, List.of(index), Settings.DEFAULTS);
         Tick tick = new Tick(seqNo + 1, history.getEntryCount() + 1, seqNo);
         Batch batch = Batch.encodeRecords(List.of(new CatalogRecord(catalog), tick));
         history.addEntry(new LogEntry(1, 0, batch, Map.of(), List.of()), 0);

@@ -74,7 +74,7 @@ class IndexExportTest {
                         Map.of()))
                 .toList();
         var index = new IndexMetadata(INDEX_ID, "items", generations, Map.of("eu", 1, "us", 2), null);
-        Catalog catalog = new Catalog(1, HISTORY, topology, List.of(index), Settings.DEFAULTS);
+        Catalog catalog = Catalog.create(1, HISTORY, topology, List.of(index), Settings.DEFAULTS);
         var state = new AppliedState(new LogPosition(1, 1), BACKUP_SEQ_NO, new Tick(BACKUP_SEQ_NO, 1, 1), catalog);
         try (DocumentStore store = new DocumentStore(storeDirectory, topology, 32 << 20, () -> {}, _ -> {})) {
             store.writeUpdates(List.of(new StoreUpdate(state, null)));

@@ -339,7 +339,8 @@ class NettyTransportTest {
             var generation = new Generation(
                     1, 1, new Layout(1, 0, false, "{}", "{}", indexingVersion), Generation.Source.HOME, Map.of());
             var index = new IndexMetadata(1, "items", List.of(generation), Map.of(), null);
-            membership.observeCatalog(new Catalog(indexingVersion, History.EMPTY, topology, List.of(index), settings));
+            membership.observeCatalog(
+                    Catalog.create(indexingVersion, History.EMPTY, topology, List.of(index), settings));
 
             assertThat(exchangeHandshake(identity.node(), "tidemark/5/5-5 cluster b a REQUEST"))
                     .matches(indexingVersion == 2 ? "" : "release mismatch.*");

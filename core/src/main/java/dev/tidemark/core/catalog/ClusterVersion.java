@@ -1,0 +1,36 @@
+package dev.tidemark.core.catalog;
+
+/**
+ * The formats and behaviour that every member has, in ascending order. The catalog holds the committed version, which the leader raises
+ * and never lowers. Whatever an earlier build would misread or drop is used only if {@link Catalog#supports} its version.
+ */
+public enum ClusterVersion {
+    /** Release 0.3.0, and every stored catalog that names no version. */
+    V0_3(1, "0.3"),
+    V0_4(2, "0.4");
+
+    /** The highest version that this build has. */
+    public static final ClusterVersion LATEST = values()[values().length - 1];
+
+    private final int number;
+    private final String label;
+
+    ClusterVersion(int number, String label) {
+        this.number = number;
+        this.label = label;
+    }
+
+    /** Returns the number by which a node announces that this is its {@link #LATEST}. Earlier builds can compare it, unlike the name. */
+    public int getNumber() {
+        return number;
+    }
+
+    /** Returns the name that operators see. */
+    public String getLabel() {
+        return label;
+    }
+
+    public boolean isAtLeast(ClusterVersion other) {
+        return number >= other.number;
+    }
+}
