@@ -17,8 +17,10 @@
   <!-- A module may depend only on the modules above it. Each module lists them for the enforcer plugin. -->
   <modules>
     <module>core</module>
+    <module>mapping</module>
     <module>transport</module>
     <module>simulator</module>
+    <module>protocol</module>
     <module>channel</module>
     <module>home</module>
     <module>index</module>

@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>tidemark-core</artifactId>
-  <description>Records, catalog, mappings and cluster configuration</description>
+  <description>Records, catalog and cluster configuration</description>
 
   <dependencies>
     <dependency>
@@ -28,11 +28,6 @@
       <version>${lucene.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.lucene</groupId>
-      <artifactId>lucene-analysis-common</artifactId>
-      <version>${lucene.version}</version>
-    </dependency>
-    <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
       <version>1.6.0-1</version>
@@ -45,11 +40,6 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-      <version>3.3.1</version>
     </dependency>
   </dependencies>
 </project>

@@ -17,11 +17,6 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-home</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-index</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -51,9 +46,10 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
+                <include>dev.tidemark:tidemark-mapping</include>
+                <include>dev.tidemark:tidemark-protocol</include>
                 <include>dev.tidemark:tidemark-transport</include>
                 <include>dev.tidemark:tidemark-channel</include>
-                <include>dev.tidemark:tidemark-home</include>
                 <include>dev.tidemark:tidemark-index</include>
                 <include>dev.tidemark:tidemark-simulator:*:jar:test</include>
               </includes>

@@ -63,6 +63,8 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
+                <include>dev.tidemark:tidemark-mapping</include>
+                <include>dev.tidemark:tidemark-protocol</include>
                 <include>dev.tidemark:tidemark-transport</include>
                 <include>dev.tidemark:tidemark-channel</include>
                 <include>dev.tidemark:tidemark-simulator:*:jar:test</include>

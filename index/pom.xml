@@ -59,9 +59,10 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
+                <include>dev.tidemark:tidemark-mapping</include>
+                <include>dev.tidemark:tidemark-protocol</include>
                 <include>dev.tidemark:tidemark-transport</include>
                 <include>dev.tidemark:tidemark-channel</include>
-                <include>dev.tidemark:tidemark-home</include>
                 <include>dev.tidemark:tidemark-simulator:*:jar:test</include>
               </includes>
             </bannedDependencies>

@@ -17,6 +17,21 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-home</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-index</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -57,6 +72,8 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
+                <include>dev.tidemark:tidemark-mapping</include>
+                <include>dev.tidemark:tidemark-protocol</include>
                 <include>dev.tidemark:tidemark-transport</include>
                 <include>dev.tidemark:tidemark-simulator</include>
                 <include>dev.tidemark:tidemark-channel</include>

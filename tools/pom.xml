@@ -12,8 +12,18 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-gateway</artifactId>
+      <artifactId>tidemark-protocol</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-home</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -36,11 +46,11 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
+                <include>dev.tidemark:tidemark-mapping</include>
+                <include>dev.tidemark:tidemark-protocol</include>
                 <include>dev.tidemark:tidemark-transport</include>
-                <include>dev.tidemark:tidemark-channel</include>
-                <include>dev.tidemark:tidemark-home</include>
-                <include>dev.tidemark:tidemark-index</include>
-                <include>dev.tidemark:tidemark-gateway</include>
+                <include>dev.tidemark:tidemark-channel:*:jar:test</include>
+                <include>dev.tidemark:tidemark-home:*:jar:test</include>
               </includes>
             </bannedDependencies>
           </rules>

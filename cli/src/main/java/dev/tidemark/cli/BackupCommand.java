@@ -1,13 +1,13 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.gateway.admin.BackupRoutes;
-import dev.tidemark.home.api.CheckpointProtocol;
-import dev.tidemark.home.api.CheckpointProtocol.Chunk;
-import dev.tidemark.home.api.CheckpointProtocol.FileEntry;
-import dev.tidemark.home.api.CheckpointProtocol.Manifest;
-import dev.tidemark.home.api.CheckpointProtocol.ReadLogCheckpoint;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.consensus.CheckpointReader;
+import dev.tidemark.protocol.home.CheckpointProtocol;
+import dev.tidemark.protocol.home.CheckpointProtocol.Chunk;
+import dev.tidemark.protocol.home.CheckpointProtocol.FileEntry;
+import dev.tidemark.protocol.home.CheckpointProtocol.Manifest;
+import dev.tidemark.protocol.home.CheckpointProtocol.ReadLogCheckpoint;
 import dev.tidemark.tools.LiveDisplay;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;

@@ -6,7 +6,7 @@ import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapPressure;
 import dev.tidemark.core.runtime.WitnessDirectory;
-import dev.tidemark.tools.setup.KnownSettings;
+import dev.tidemark.core.settings.KnownSettings;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.core.Json;
-import dev.tidemark.home.catalog.RebuildOptions;
+import dev.tidemark.core.settings.ChannelSettings;
+import dev.tidemark.protocol.home.RebuildOptions;
 import dev.tidemark.tools.LiveDisplay;
 import dev.tidemark.tools.RebuildProgress;
 import dev.tidemark.tools.client.RestClient;

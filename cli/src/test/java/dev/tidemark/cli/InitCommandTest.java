@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.tools.setup.KnownSettings;
+import dev.tidemark.core.settings.KnownSettings;
 import dev.tidemark.transport.tls.CertificateAuthority;
 import dev.tidemark.transport.tls.NodeCertificate;
 import dev.tidemark.transport.tls.SecurityDirectory;

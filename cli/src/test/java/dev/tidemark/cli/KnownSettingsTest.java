@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.config.Setting;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.tools.setup.KnownSettings;
+import dev.tidemark.core.settings.KnownSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

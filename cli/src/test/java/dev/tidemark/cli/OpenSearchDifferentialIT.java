@@ -12,7 +12,7 @@ import dev.tidemark.cli.differential.ServerPair;
 import dev.tidemark.cli.differential.ShopScenario;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.CoreSettings;
-import dev.tidemark.home.consensus.ConsensusSettings;
+import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.rig.audit.DiskFaults;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;

@@ -4,8 +4,8 @@ import static dev.tidemark.cli.TestCluster.HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.config.Role;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.tools.client.RestRequest;

@@ -3,10 +3,11 @@ package dev.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.gateway.GatewayRole;
 import dev.tidemark.home.HomeRole;
 import dev.tidemark.index.IndexRole;
+import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
 import java.io.IOException;
@@ -35,15 +36,20 @@ import org.junit.jupiter.api.Test;
 class WireSchemaTest {
     private static final Path RELEASED_SCHEMA = Path.of("src/test/resources/wire-schema.txt");
     private static final Pattern NODE_CLASS_FILE =
-            Pattern.compile("(dev/tidemark/(?:transport|channel|home|index|gateway)/[\\w/$]+)\\.class");
+            Pattern.compile("(dev/tidemark/(?:transport|protocol|channel|home|index|gateway)/[\\w/$]+)\\.class");
 
     private final Set<String> schemaLines = new TreeSet<>();
     private final Set<Class<?>> visitedTypes = new HashSet<>();
 
     @Test
     void keepsEveryNameOfTheReleasedSchema() throws IOException, ClassNotFoundException {
-        for (Class<?> module :
-                List.of(Message.class, HomeClient.class, HomeRole.class, IndexRole.class, GatewayRole.class)) {
+        for (Class<?> module : List.of(
+                Message.class,
+                HomeClient.class,
+                RoutingHomeClient.class,
+                HomeRole.class,
+                IndexRole.class,
+                GatewayRole.class)) {
             Path location = Path.of(URI.create(
                     module.getProtectionDomain().getCodeSource().getLocation().toString()));
             if (Files.isDirectory(location)) {

@@ -1,2 +1,2 @@
-/** Records, catalog, mappings and cluster configuration. */
+/** Records, catalog and cluster configuration. */
 package dev.tidemark.core;

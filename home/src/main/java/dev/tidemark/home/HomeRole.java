@@ -5,7 +5,7 @@ import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.runtime.ThreadEventLoop;
-import dev.tidemark.home.config.HomeSettings;
+import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.consensus.RaftReplicatedLog;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;

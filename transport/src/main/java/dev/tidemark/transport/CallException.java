@@ -1,6 +1,7 @@
 package dev.tidemark.transport;
 
 import dev.tidemark.core.ApiError;
+import dev.tidemark.core.settings.TransportSettings;
 
 /** A request got no response. */
 public final class CallException extends RuntimeException {

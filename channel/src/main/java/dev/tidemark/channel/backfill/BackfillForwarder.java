@@ -1,12 +1,12 @@
 package dev.tidemark.channel.backfill;
 
-import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.channel.backfill.PacedBackfillRequest.TimedChunk;
 import dev.tidemark.channel.stream.Subscriber.Source;
 import dev.tidemark.channel.uplink.WatchedCall;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.settings.ChannelSettings;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;

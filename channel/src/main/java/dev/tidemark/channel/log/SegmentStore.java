@@ -1,10 +1,10 @@
 package dev.tidemark.channel.log;
 
-import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.settings.ChannelSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

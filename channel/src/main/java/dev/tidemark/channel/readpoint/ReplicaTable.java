@@ -4,7 +4,7 @@ import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.transport.LivenessTimeouts;
+import dev.tidemark.core.settings.LivenessTimeouts;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

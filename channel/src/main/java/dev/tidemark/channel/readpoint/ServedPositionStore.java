@@ -3,7 +3,7 @@ package dev.tidemark.channel.readpoint;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.StateFile;
-import dev.tidemark.transport.LivenessTimeouts;
+import dev.tidemark.core.settings.LivenessTimeouts;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;

@@ -1,28 +1,15 @@
 package dev.tidemark.channel.relay;
 
 import dev.tidemark.channel.log.SegmentLog;
-import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.protocol.history.DeletePage;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads the next deletes of an index from a relay's log, which holds a region's only tombstones, and with {@code includesPuts} its puts. Idempotent. */
-public record DeleteScan(long indexId, long afterSeqNo, boolean includesPuts)
-        implements Request<DeleteScan.DeletePage> {
-    /**
-     * All deletes of the index in a range of positions. The range is empty if the log has no further record.
-     *
-     * @param afterSeqNo above the requested one if the log lacks the records in between
-     */
-    public record DeletePage(
-            List<History.Epoch> epochs,
-            long afterSeqNo,
-            long lastSeqNo,
-            long headSeqNo,
-            List<DocumentRecord.Delete> deletes,
-            List<DocumentRecord.Put> puts) {}
+public record DeleteScan(long indexId, long afterSeqNo, boolean includesPuts) implements Request<DeletePage> {
 
     private record BatchRecords(long lastSeqNo, List<DocumentRecord> records) {}
 

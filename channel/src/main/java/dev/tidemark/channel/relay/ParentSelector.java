@@ -1,6 +1,5 @@
 package dev.tidemark.channel.relay;
 
-import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.channel.readpoint.RelayObserver;
 import dev.tidemark.channel.stream.ProgressTracker;
@@ -12,8 +11,9 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.settings.ChannelSettings;
+import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.transport.Address;
-import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;

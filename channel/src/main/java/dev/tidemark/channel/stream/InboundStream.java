@@ -8,9 +8,9 @@ import dev.tidemark.channel.stream.StreamMessages.Unsubscribe;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
-import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 

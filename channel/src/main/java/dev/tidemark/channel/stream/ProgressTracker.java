@@ -1,7 +1,7 @@
 package dev.tidemark.channel.stream;
 
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.transport.LivenessTimeouts;
+import dev.tidemark.core.settings.LivenessTimeouts;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,8 +1,8 @@
 package dev.tidemark.channel.stream;
 
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.transport.Address;
-import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.util.HashMap;
 import java.util.List;

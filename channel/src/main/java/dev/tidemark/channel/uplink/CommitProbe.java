@@ -1,5 +1,6 @@
 package dev.tidemark.channel.uplink;
 
+import dev.tidemark.protocol.home.CommitPosition;
 import dev.tidemark.transport.Request;
 
 /** Asks the leader for its commit position. The answer is linearizable: a deposed leader does not give one. */

@@ -1,8 +1,6 @@
 package dev.tidemark.channel.readpoint;
 
-import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.channel.uplink.CommitProbe;
-import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.ApiException;
@@ -18,6 +16,8 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.protocol.home.CommitPosition;
+import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;

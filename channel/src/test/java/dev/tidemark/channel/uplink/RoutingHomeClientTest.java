@@ -7,6 +7,8 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.protocol.home.CommitPosition;
+import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import static dev.tidemark.cli.differential.RandomJson.createObject;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.Wildcards;
-import dev.tidemark.core.mapping.DateFormat;
+import dev.tidemark.mapping.DateFormat;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;

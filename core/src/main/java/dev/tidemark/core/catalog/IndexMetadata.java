@@ -137,4 +137,19 @@ public record IndexMetadata(
                 .mapToObj(shardNumber -> new ShardId(id, generation.number(), shardNumber))
                 .toList();
     }
+
+    /** Returns the regions that do not serve the target generation yet. */
+    public List<String> listBuildingRegions() {
+        return activeGenerations.entrySet().stream()
+                .filter(entry -> entry.getValue() != getTargetGeneration().number())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns the regions that wait for an operator before they switch to the target generation. */
+    public List<String> listUnreleasedRegions() {
+        return listBuildingRegions().stream()
+                .filter(region -> !Objects.requireNonNull(rebuild).allowsCutover(region))
+                .toList();
+    }
 }

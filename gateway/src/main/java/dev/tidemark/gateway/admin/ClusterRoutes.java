@@ -1,17 +1,17 @@
 package dev.tidemark.gateway.admin;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
-import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.Json;
-import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.read.RegionReader;
-import dev.tidemark.home.api.GetReplicationRequest;
-import dev.tidemark.home.api.ReplicationStatus;
-import dev.tidemark.home.api.ReplicationStatus.RegionReplication;
-import dev.tidemark.home.api.ReplicationStatus.State;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.home.GetReplicationRequest;
+import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.ReplicationStatus;
+import dev.tidemark.protocol.home.ReplicationStatus.RegionReplication;
+import dev.tidemark.protocol.home.ReplicationStatus.State;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;

@@ -6,23 +6,23 @@ import dev.tidemark.channel.relay.DeleteScan;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ChangePositions;
-import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
-import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
-import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.region.RegionWaiter;
-import dev.tidemark.home.api.GetCatalogRequest;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.history.PastIndexes;
+import dev.tidemark.protocol.history.RegionHistory;
+import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
@@ -30,64 +30,16 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints through which {@code export} and {@code load} compare a region's history with home's. */
 public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter waiter) {
     private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(10);
     private static final int CHANGE_PAGE_BYTES = 256 << 10;
-
-    /**
-     * A region at its read point.
-     *
-     * @param homeEpochs null if home did not answer
-     * @param remoteRelays the voting relays of the other regions
-     */
-    public record RegionHistory(
-            String name,
-            long watermark,
-            List<History.Epoch> epochs,
-            @Nullable List<History.Epoch> homeEpochs,
-            List<String> relays,
-            List<String> remoteRelays,
-            List<ServedIndex> indexes,
-            Map<Long, ChangePositions> changesByIndexId) {}
-
-    /**
-     * An index as a region serves it.
-     *
-     * @param id the position at which the index was created
-     */
-    public record ServedIndex(long id, String name, List<String> aliases, JsonNode settings, JsonNode mappings) {
-        public static ServedIndex describeIndex(IndexMetadata index, Generation generation) {
-            return new ServedIndex(
-                    index.id(),
-                    index.name(),
-                    index.aliases(),
-                    Layouts.renderSettings(generation.layout()).required("index"),
-                    Layouts.renderMappings(generation.layout()));
-        }
-
-        public static List<ServedIndex> describeIndexes(Catalog catalog, String region) {
-            return catalog.indexes().stream()
-                    .map(index -> describeIndex(index, index.getActiveGeneration(region)))
-                    .toList();
-        }
-
-        public boolean hasNameOrAlias(String candidate) {
-            return name.equals(candidate) || aliases.contains(candidate);
-        }
-    }
-
-    /** The indexes at an earlier position, or null if the log lacks it. {@code epochs} are those of the relay's whole log. */
-    public record PastIndexes(
-            List<History.Epoch> epochs, @Nullable List<ServedIndex> indexes) {}
 
     public List<Route> listRoutes() {
         return List.of(

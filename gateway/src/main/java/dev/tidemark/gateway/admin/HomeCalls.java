@@ -1,10 +1,10 @@
 package dev.tidemark.gateway.admin;
 
-import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.gateway.http.RestRequest;
-import dev.tidemark.home.api.CatalogChange;
-import dev.tidemark.home.api.CatalogChangeSender;
-import dev.tidemark.home.api.CatalogResponse;
+import dev.tidemark.protocol.home.CatalogChange;
+import dev.tidemark.protocol.home.CatalogChangeSender;
+import dev.tidemark.protocol.home.CatalogResponse;
+import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import java.time.Duration;

@@ -7,17 +7,16 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
-import dev.tidemark.core.mapping.Layouts;
-import dev.tidemark.core.mapping.MappingChanges;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.region.RegionWaiter;
-import dev.tidemark.home.api.BeginRebuildRequest;
-import dev.tidemark.home.api.CatalogChangeSender;
-import dev.tidemark.home.api.CatalogResponse;
-import dev.tidemark.home.api.GetCatalogRequest;
-import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.mapping.Layouts;
+import dev.tidemark.mapping.MappingChanges;
+import dev.tidemark.protocol.home.BeginRebuildRequest;
+import dev.tidemark.protocol.home.CatalogChangeSender;
+import dev.tidemark.protocol.home.CatalogResponse;
+import dev.tidemark.protocol.home.GetCatalogRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +55,7 @@ record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, E
                             + "] retains a generation for a rollback, which a change of its mapping would delete; DELETE /"
                             + index.name() + "/_rebuild/_previous releases it");
         }
-        List<String> unreleasedRegions = CatalogEditor.listUnreleasedRegions(index);
+        List<String> unreleasedRegions = index.listUnreleasedRegions();
         if (!unreleasedRegions.isEmpty()) {
             throw new ApiException(
                     409,

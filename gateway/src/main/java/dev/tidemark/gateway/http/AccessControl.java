@@ -3,6 +3,8 @@ package dev.tidemark.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.access.ApiKeys;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.protocol.access.Access;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;

@@ -2,7 +2,7 @@ package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.HeapPressure;
-import dev.tidemark.gateway.config.GatewaySettings;
+import dev.tidemark.core.settings.GatewaySettings;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.http;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.protocol.access.Access;
 import dev.tidemark.transport.netty.Sockets;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.http;
 
+import dev.tidemark.protocol.access.Access;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,13 +1,13 @@
 package dev.tidemark.gateway.region;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.gateway.search.ReadResponse;
+import dev.tidemark.protocol.access.Access;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -4,13 +4,13 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.mapping.AddedFields;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.gateway.read.ReadSession;
-import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.index.search.SearchDefinition;
 import dev.tidemark.index.search.SearchLimits;
 import dev.tidemark.index.search.query.QueryParser;
+import dev.tidemark.mapping.AddedFields;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StrictWaiver;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ record AddedFieldCheck(IndexMetadata index, Generation served) {
         Generation newer = index.getNewestActiveGeneration();
         AddedFields addedFields = compareSchemas(newer);
         return createRefusingSchema(
-                newer, name -> addedFields.isForbiddenAddition(name) && CatalogEditor.mayViolateStrict(index, served));
+                newer, name -> addedFields.isForbiddenAddition(name) && StrictWaiver.mayViolateStrict(index, served));
     }
 
     /** Compiles each part of {@code body} that can treat a field as absent. A sort, {@code collapse} and {@code suggest} cannot. */

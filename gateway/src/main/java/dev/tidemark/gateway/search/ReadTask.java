@@ -2,8 +2,8 @@ package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.gateway.http.Access;
 import dev.tidemark.index.search.SourceFilter;
+import dev.tidemark.protocol.access.Access;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package dev.tidemark.gateway.verify;
 
-import dev.tidemark.core.verify.DocumentDigest;
+import dev.tidemark.protocol.verify.DocumentDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

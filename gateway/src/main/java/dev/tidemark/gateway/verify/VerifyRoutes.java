@@ -1,16 +1,16 @@
 package dev.tidemark.gateway.verify;
 
-import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.channel.uplink.CommitProbe;
-import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
-import dev.tidemark.home.api.GetCatalogRequest;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.home.CommitPosition;
+import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package dev.tidemark.gateway.verify;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
-import dev.tidemark.index.verify.ReplicaVerifyProtocol.ReplicaDiscardRequest;
+import dev.tidemark.protocol.verify.ReplicaVerifyProtocol.ReplicaDiscardRequest;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;

@@ -2,10 +2,10 @@ package dev.tidemark.gateway.write;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
-import dev.tidemark.gateway.config.GatewaySettings;
+import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.gateway.http.RestRequest;
-import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.tidemark.gateway.write;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.gateway.http.LineCursor;
-import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.protocol.home.WriteOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,14 @@
 package dev.tidemark.gateway.write;
 
-import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.http.RestResponse;
-import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResult;
-import dev.tidemark.home.api.WriteSender;
+import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteSender;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package dev.tidemark.gateway.write;
 
 import dev.tidemark.core.ApiError;
-import dev.tidemark.home.api.WriteCondition;
-import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.protocol.home.WriteCondition;
+import dev.tidemark.protocol.home.WriteOperation;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package dev.tidemark.gateway.write;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.Json;
 import dev.tidemark.gateway.http.RestResponse;
-import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.protocol.home.WriteResult;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import java.io.OutputStream;

@@ -1,14 +1,12 @@
 package dev.tidemark.gateway.write;
 
-import static dev.tidemark.gateway.http.Access.WRITE;
+import static dev.tidemark.protocol.access.Access.WRITE;
 
-import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.gateway.config.GatewaySettings;
-import dev.tidemark.gateway.http.Access;
+import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.gateway.http.LineCursor;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -17,10 +15,12 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.gateway.search.ReadOperations;
-import dev.tidemark.home.api.GetCatalogRequest;
-import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteResult;
-import dev.tidemark.home.api.WriteSender;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteSender;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;

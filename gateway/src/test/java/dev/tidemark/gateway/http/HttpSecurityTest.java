@@ -9,6 +9,8 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.RawConnection.Response;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.access.ApiKeys;
 import dev.tidemark.transport.tls.CertificateAuthority;
 import dev.tidemark.transport.tls.PemFiles;
 import dev.tidemark.transport.tls.SecurityDirectory;

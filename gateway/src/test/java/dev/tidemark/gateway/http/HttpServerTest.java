@@ -11,6 +11,7 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.RawConnection.Response;
+import dev.tidemark.protocol.access.Access;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;

@@ -8,7 +8,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.gateway.RawConnection;
-import dev.tidemark.gateway.http.Access;
+import dev.tidemark.protocol.access.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

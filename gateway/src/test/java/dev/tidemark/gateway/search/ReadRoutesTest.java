@@ -3,7 +3,7 @@ package dev.tidemark.gateway.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.RawConnection;
-import dev.tidemark.gateway.http.Access;
+import dev.tidemark.protocol.access.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.core.verify.DocumentDigest;
-import dev.tidemark.core.verify.RangeChecksums;
+import dev.tidemark.protocol.verify.DocumentDigest;
+import dev.tidemark.protocol.verify.RangeChecksums;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import net.jqwik.api.Example;

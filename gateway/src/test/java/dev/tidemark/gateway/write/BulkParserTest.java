@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
-import dev.tidemark.home.api.WriteCondition;
-import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.protocol.home.WriteCondition;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;

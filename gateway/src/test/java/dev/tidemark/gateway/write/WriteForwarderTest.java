@@ -2,17 +2,17 @@ package dev.tidemark.gateway.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
-import dev.tidemark.home.api.LeaderTimestamp;
-import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResponse;
-import dev.tidemark.home.api.WriteResult;
-import dev.tidemark.home.api.WriteSender;
+import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.LeaderTimestamp;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResponse;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteSender;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.Lane;

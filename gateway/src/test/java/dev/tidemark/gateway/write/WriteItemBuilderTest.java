@@ -3,7 +3,7 @@ package dev.tidemark.gateway.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.protocol.home.WriteOperation;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 

@@ -8,6 +8,7 @@ import dev.tidemark.home.consensus.CheckpointDownload;
 import dev.tidemark.home.consensus.CheckpointReader;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.StoreCheckpoint;
+import dev.tidemark.protocol.history.BackupContents;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -31,7 +32,7 @@ import org.apache.lucene.util.IOUtils;
  * A backup of the home store: a directory with the files of a checkpoint in {@code store}, and a {@code manifest} that
  * lists them. The manifest is written last, and only then does the directory get its name.
  */
-public record Backup(Path directory, Manifest manifest) {
+public record Backup(Path directory, Manifest manifest) implements BackupContents {
     private static final int FORMAT_VERSION = 1;
     private static final String MANIFEST_NAME = "manifest";
     private static final String STORE_NAME = "store";
@@ -77,10 +78,17 @@ public record Backup(Path directory, Manifest manifest) {
         return new Backup(directory, getManifestFile(directory).readValue().orElseThrow());
     }
 
+    @Override
+    public long getSeqNo() {
+        return manifest.seqNo();
+    }
+
+    @Override
     public Catalog readCatalog() throws IOException {
         return StoreCheckpoint.readState(directory.resolve(STORE_NAME)).catalog();
     }
 
+    @Override
     public void scanDocuments(long indexId, IOConsumer<List<DocumentRecord>> consumer) throws IOException {
         StoreCheckpoint.scanDocuments(directory.resolve(STORE_NAME), indexId, consumer);
     }

@@ -3,7 +3,7 @@ package dev.tidemark.home.catalog;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.home.api.UpdateAliasesRequest;
+import dev.tidemark.protocol.home.UpdateAliasesRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

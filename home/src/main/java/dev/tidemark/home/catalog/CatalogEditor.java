@@ -7,9 +7,9 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.mapping.MappingChanges;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.home.config.HomeSettings;
+import dev.tidemark.core.settings.HomeSettings;
+import dev.tidemark.mapping.StrictWaiver;
+import dev.tidemark.protocol.home.RebuildOptions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -79,13 +79,13 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     public Catalog beginRebuild(String name, Layout layout, RebuildOptions options, Predicate<String> reachable) {
         IndexMetadata index = catalog.getIndex(name);
         int targetNumber = index.getTargetGeneration().publicNumber();
-        List<String> heldRegions = listUnreleasedRegions(index);
+        List<String> heldRegions = index.listUnreleasedRegions();
         // Without a rollback, only another rebuild withdraws a layout for which a region was never released.
         Predicate<String> awaited = reachable.and(region ->
                 !heldRegions.contains(region) || findRollbackTarget(index).isPresent());
         // Until a region has switched, it is unknown whether the documents fit the target, so it cannot be the
         // fallback.
-        List<String> buildingRegions = listBuildingRegions(index).stream()
+        List<String> buildingRegions = index.listBuildingRegions().stream()
                 .filter(awaited.or(_ -> isRebuildRevocable(index)))
                 .toList();
         if (!buildingRegions.isEmpty()) {
@@ -105,9 +105,9 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 index.getTargetGeneration().number(),
                 retains ? options.keepPrevious().toMillis() : null,
                 previousNumber,
-                keepsStrict(index, previousNumber) ? previousNumber : 0);
+                StrictWaiver.keepsStrict(index, previousNumber) ? previousNumber : 0);
         Map<String, Integer> missedGenerations = new TreeMap<>();
-        for (String region : listBuildingRegions(index)) {
+        for (String region : index.listBuildingRegions()) {
             findReleasedGeneration(index, region).ifPresent(missed -> missedGenerations.put(region, missed.number()));
         }
         // The new layout derives from one for which the held regions were never released.
@@ -197,7 +197,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                         index,
                         "has no generation before " + targetNumber
                                 + " to return to; rebuild it to the earlier layout"));
-        if (isStrictWaived(index, previous)) {
+        if (StrictWaiver.isStrictWaived(index, previous)) {
             throw createConflict(
                     index,
                     "may have documents with fields that [dynamic: strict] forbids in the generation before "
@@ -211,7 +211,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         List<String> cutoverRegions = catalog.topology().listRegions().stream()
                 .filter(region -> !rebuild.heldRegions().contains(region)
                         || index.getNextGeneration(region).number() == previous.number()
-                        || !listBuildingRegions(index).contains(region))
+                        || !index.listBuildingRegions().contains(region))
                 .toList();
         boolean manual =
                 cutoverRegions.size() < catalog.topology().listRegions().size();
@@ -230,7 +230,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
 
     /** Returns the generation to which {@link #rollBackRebuild} would return, or empty if it would be refused. */
     private static Optional<Generation> findRollbackTarget(IndexMetadata index) {
-        return findFallback(index).filter(fallback -> !isStrictWaived(index, fallback));
+        return findFallback(index).filter(fallback -> !StrictWaiver.isStrictWaived(index, fallback));
     }
 
     private static Optional<Generation> findFallback(IndexMetadata index) {
@@ -257,7 +257,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         checkRegion(region);
         Rebuild rebuild = getStartedRebuild(index);
         Generation target = index.getTargetGeneration();
-        if (listBuildingRegions(index).contains(region)) {
+        if (index.listBuildingRegions().contains(region)) {
             throw createConflict(
                     index, "does not serve generation " + rebuild.generation() + " in region [" + region + "]");
         }
@@ -291,7 +291,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         IndexMetadata index = catalog.getIndex(name);
         return Optional.ofNullable(index.rebuild())
                 .map(Rebuild::fallback)
-                .filter(fallback -> keepsStrict(index, fallback.generationNumber()))
+                .filter(fallback -> StrictWaiver.keepsStrict(index, fallback.generationNumber()))
                 .map(fallback ->
                         new Rebuild.Fallback(fallback.generationNumber(), null, fallback.previousGenerationNumber()))
                 .map(released -> putRebuild(
@@ -383,59 +383,6 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                         Map.of()));
     }
 
-    /** Returns the regions that do not serve the target generation yet. */
-    public static List<String> listBuildingRegions(IndexMetadata index) {
-        return index.activeGenerations().entrySet().stream()
-                .filter(entry -> entry.getValue() != index.getTargetGeneration().number())
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    /**
-     * Returns whether writes may violate {@code dynamic: strict} of {@code generation}, so that a region that has yet to switch does not
-     * make new fields unwritable. No rollback may return to such a generation, so only a pure addition of fields gives up its rollback.
-     * A generation that would return a field which the newest one hides stays strict.
-     */
-    public static boolean isStrictWaived(IndexMetadata index, Generation generation) {
-        return mayViolateStrict(index, generation)
-                && MappingChanges.listExposedPatterns(
-                                Schema.of(index.getNewestActiveGeneration().layout()), Schema.of(generation.layout()))
-                        .isEmpty();
-    }
-
-    /** Returns whether documents may violate {@code dynamic: strict} of {@code generation}. They remain if a later rebuild ends the waiver. */
-    public static boolean mayViolateStrict(IndexMetadata index, Generation generation) {
-        if (generation.publicNumber() >= index.getNewestActiveGeneration().publicNumber()
-                || keepsStrict(index, generation.number())) {
-            return false;
-        }
-        Rebuild rebuild = index.rebuild();
-        if (rebuild == null || rebuild.fallback() == null) {
-            // A rebuild of release 0.1.0 names no fallback, and can be rolled back nevertheless.
-            return rebuild == null || rebuild.state() != Rebuild.State.STARTED || rebuild.rollbackSeqNo() > 0;
-        }
-        return (rebuild.fallback().generationNumber() != generation.number()
-                        && rebuild.fallback().previousGenerationNumber() != generation.number())
-                || MappingChanges.extendsStrictMappings(
-                        generation.layout(), index.getNewestActiveGeneration().layout());
-    }
-
-    /** Returns whether generation {@code number} is a rollback's target, or is retained for one, or was until a later rebuild began. */
-    private static boolean keepsStrict(IndexMetadata index, int number) {
-        return index.isRollbackGeneration(number)
-                || Optional.ofNullable(index.rebuild())
-                        .map(Rebuild::fallback)
-                        .filter(fallback -> fallback.strictGenerationNumber() == number)
-                        .isPresent();
-    }
-
-    /** Returns the regions that wait for an operator before they switch to the target generation. */
-    public static List<String> listUnreleasedRegions(IndexMetadata index) {
-        return listBuildingRegions(index).stream()
-                .filter(region -> !getRebuild(index).allowsCutover(region))
-                .toList();
-    }
-
     /** Returns the latest rebuild, or throws status 404. */
     public static Rebuild getRebuild(IndexMetadata index) {
         if (index.rebuild() == null) {
@@ -477,7 +424,10 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         Rebuild.Fallback fallback = Optional.ofNullable(rebuild.fallback())
                 .flatMap(latest -> index.findGeneration(latest.previousGenerationNumber()))
                 .map(previous -> new Rebuild.Fallback(
-                        previous.number(), null, 0, keepsStrict(index, previous.number()) ? previous.number() : 0))
+                        previous.number(),
+                        null,
+                        0,
+                        StrictWaiver.keepsStrict(index, previous.number()) ? previous.number() : 0))
                 .orElse(null);
         Rebuild ended = new Rebuild(
                 rebuild.generation(),

@@ -10,8 +10,8 @@ import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
-import dev.tidemark.core.mapping.Layouts;
-import dev.tidemark.home.config.HomeSettings;
+import dev.tidemark.core.settings.HomeSettings;
+import dev.tidemark.mapping.Layouts;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -230,7 +230,7 @@ public final class MembershipEditor {
     /** The new region takes part in a rebuild as a region does that waits for its release, or else as home does. */
     private Catalog placeIndex(Catalog base, IndexMetadata index, String region) {
         String templateRegion =
-                CatalogEditor.listUnreleasedRegions(index).stream().findFirst().orElse(topology.homeRegion());
+                index.listUnreleasedRegions().stream().findFirst().orElse(topology.homeRegion());
         Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
         activeGenerations.put(region, index.getActiveGeneration(templateRegion).number());
         List<Generation> generations = index.generations().stream()

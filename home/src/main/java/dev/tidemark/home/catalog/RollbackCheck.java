@@ -4,8 +4,9 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.mapping.MappingChanges;
-import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.mapping.MappingChanges;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.protocol.home.RebuildOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

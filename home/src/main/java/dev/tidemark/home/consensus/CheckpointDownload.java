@@ -1,11 +1,11 @@
 package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.runtime.FileDisk;
-import dev.tidemark.home.api.CheckpointProtocol;
-import dev.tidemark.home.api.CheckpointProtocol.Chunk;
-import dev.tidemark.home.api.CheckpointProtocol.FileEntry;
-import dev.tidemark.home.api.CheckpointProtocol.Manifest;
-import dev.tidemark.home.api.CheckpointProtocol.ReadLogCheckpoint;
+import dev.tidemark.protocol.home.CheckpointProtocol;
+import dev.tidemark.protocol.home.CheckpointProtocol.Chunk;
+import dev.tidemark.protocol.home.CheckpointProtocol.FileEntry;
+import dev.tidemark.protocol.home.CheckpointProtocol.Manifest;
+import dev.tidemark.protocol.home.CheckpointProtocol.ReadLogCheckpoint;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

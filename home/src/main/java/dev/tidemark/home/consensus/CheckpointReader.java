@@ -1,8 +1,8 @@
 package dev.tidemark.home.consensus;
 
-import dev.tidemark.home.api.CheckpointProtocol.Chunk;
-import dev.tidemark.home.api.CheckpointProtocol.Manifest;
-import dev.tidemark.home.api.CheckpointProtocol.ReadLogCheckpoint;
+import dev.tidemark.protocol.home.CheckpointProtocol.Chunk;
+import dev.tidemark.protocol.home.CheckpointProtocol.Manifest;
+import dev.tidemark.protocol.home.CheckpointProtocol.ReadLogCheckpoint;
 import java.io.IOException;
 import java.util.UUID;
 

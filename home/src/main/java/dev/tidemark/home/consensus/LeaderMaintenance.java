@@ -3,6 +3,7 @@ package dev.tidemark.home.consensus;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.transport.RoleContext;
 import java.io.IOException;
 import java.time.Duration;

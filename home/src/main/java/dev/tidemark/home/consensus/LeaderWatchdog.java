@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus;
 
+import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.transport.RoleContext;
 import java.lang.reflect.Method;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
+import dev.tidemark.core.settings.ConsensusSettings;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.Futures;
-import dev.tidemark.home.api.CheckpointProtocol;
-import dev.tidemark.home.api.CheckpointProtocol.Chunk;
-import dev.tidemark.home.api.CheckpointProtocol.CreateLogCheckpoint;
-import dev.tidemark.home.api.CheckpointProtocol.Manifest;
-import dev.tidemark.home.api.CheckpointProtocol.ReadLogCheckpoint;
-import dev.tidemark.home.api.CheckpointProtocol.ReleaseLogCheckpoint;
+import dev.tidemark.protocol.home.CheckpointProtocol;
+import dev.tidemark.protocol.home.CheckpointProtocol.Chunk;
+import dev.tidemark.protocol.home.CheckpointProtocol.CreateLogCheckpoint;
+import dev.tidemark.protocol.home.CheckpointProtocol.Manifest;
+import dev.tidemark.protocol.home.CheckpointProtocol.ReadLogCheckpoint;
+import dev.tidemark.protocol.home.CheckpointProtocol.ReleaseLogCheckpoint;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;

@@ -3,6 +3,7 @@ package dev.tidemark.home.consensus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.home.consensus.LeaderConnectivity.Outages;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;

@@ -3,6 +3,7 @@ package dev.tidemark.home.consensus;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
+import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.transport.tls.NodeCertificate;
 import java.nio.file.Path;
 import java.util.List;

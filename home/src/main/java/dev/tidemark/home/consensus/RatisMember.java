@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.home.consensus.MemberGuard.LeaderCommit;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberStatus.Activity;

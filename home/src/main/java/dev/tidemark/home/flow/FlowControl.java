@@ -3,7 +3,7 @@ package dev.tidemark.home.flow;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.home.config.HomeSettings;
+import dev.tidemark.core.settings.HomeSettings;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;

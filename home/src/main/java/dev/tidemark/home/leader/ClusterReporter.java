@@ -1,8 +1,8 @@
 package dev.tidemark.home.leader;
 
-import dev.tidemark.home.api.RebuildStatus;
-import dev.tidemark.home.api.ReplicationStatus.RegionReplication;
-import dev.tidemark.home.api.ReplicationStatus.State;
+import dev.tidemark.protocol.home.RebuildStatus;
+import dev.tidemark.protocol.home.ReplicationStatus.RegionReplication;
+import dev.tidemark.protocol.home.ReplicationStatus.State;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;

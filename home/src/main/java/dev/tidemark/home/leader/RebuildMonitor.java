@@ -9,12 +9,12 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.home.api.RebuildStatus;
-import dev.tidemark.home.api.RebuildStatus.RegionProgress;
-import dev.tidemark.home.api.RebuildStatus.State;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.write.SourceErrorRedaction;
+import dev.tidemark.protocol.home.RebuildStatus;
+import dev.tidemark.protocol.home.RebuildStatus.RegionProgress;
+import dev.tidemark.protocol.home.RebuildStatus.State;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -85,7 +85,7 @@ final class RebuildMonitor {
             Map<ShardId, Map<String, ReplicaStatus>> replicas =
                     collectReplicas(status, index, index.getNextGeneration(status.region()));
             Build build = builds.computeIfAbsent(BuildId.ofTarget(index, status.region()), _ -> new Build());
-            boolean building = CatalogEditor.listBuildingRegions(index).contains(status.region());
+            boolean building = index.listBuildingRegions().contains(status.region());
             if (building || !build.observed) {
                 updateProgress(build, replicas, building ? countActiveDocuments(status, index) : 0);
             }
@@ -125,8 +125,7 @@ final class RebuildMonitor {
                     .map(Rebuild::fallback)
                     .map(Rebuild.Fallback::retentionMillis)
                     .orElse(null);
-            List<String> buildingRegions =
-                    retentionMillis == null ? List.of() : CatalogEditor.listBuildingRegions(index);
+            List<String> buildingRegions = retentionMillis == null ? List.of() : index.listBuildingRegions();
             if (retentionMillis != null
                     && buildingRegions.size() < index.activeGenerations().size()
                     && buildingRegions.stream().noneMatch(regions::isReachable)) {

@@ -2,8 +2,8 @@ package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
-import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.store.StoredReceipts;
+import dev.tidemark.protocol.home.WriteResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

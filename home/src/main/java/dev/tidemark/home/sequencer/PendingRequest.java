@@ -1,10 +1,10 @@
 package dev.tidemark.home.sequencer;
 
-import dev.tidemark.home.api.WriteDelivery;
-import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.write.SourceChecks;
+import dev.tidemark.protocol.home.WriteDelivery;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,6 +1,5 @@
 package dev.tidemark.home.sequencer;
 
-import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
@@ -13,13 +12,14 @@ import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.home.api.LeaderTimestamp;
-import dev.tidemark.home.api.WriteResult;
-import dev.tidemark.home.config.HomeSettings;
+import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.SourceDelta;
+import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.LeaderTimestamp;
+import dev.tidemark.protocol.home.WriteResult;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;

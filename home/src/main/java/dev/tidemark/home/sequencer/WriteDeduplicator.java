@@ -2,10 +2,10 @@ package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.History;
-import dev.tidemark.home.api.WriteDelivery;
-import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResponse;
-import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.protocol.home.WriteDelivery;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResponse;
+import dev.tidemark.protocol.home.WriteResult;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,7 +1,6 @@
 package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
@@ -9,6 +8,7 @@ import dev.tidemark.home.write.ParsedWrite;
 import dev.tidemark.home.write.Resolution;
 import dev.tidemark.home.write.SourceChecks;
 import dev.tidemark.home.write.WriteSchema;
+import dev.tidemark.protocol.home.WriteOperation;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Iterator;

@@ -1,8 +1,8 @@
 package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.ApiError;
-import dev.tidemark.home.api.WriteResult;
-import dev.tidemark.home.api.WriteResult.Outcome;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteResult.Outcome;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

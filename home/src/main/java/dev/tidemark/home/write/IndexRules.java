@@ -5,11 +5,11 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.mapping.AnalysisBudget;
-import dev.tidemark.core.mapping.DeletedIdPolicy;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.mapping.AnalysisBudget;
+import dev.tidemark.mapping.DeletedIdPolicy;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StrictWaiver;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -41,7 +41,7 @@ final class IndexRules {
         rules = index.generations().stream()
                 .map(generation -> new SchemaRule(
                         Schema.of(generation.layout()),
-                        !(relaxesStrict && CatalogEditor.isStrictWaived(index, generation))))
+                        !(relaxesStrict && StrictWaiver.isStrictWaived(index, generation))))
                 .distinct()
                 .toList();
         newestGenerationSeqNo = index.generations().stream()

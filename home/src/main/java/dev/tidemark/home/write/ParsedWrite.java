@@ -1,16 +1,16 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.mapping.DeletedIdPolicy;
-import dev.tidemark.home.api.WriteCondition;
-import dev.tidemark.home.api.WriteCondition.VersionType;
-import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteResult;
-import dev.tidemark.home.api.WriteResult.Outcome;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentState.Kind;
 import dev.tidemark.home.store.SourceDelta;
+import dev.tidemark.mapping.DeletedIdPolicy;
+import dev.tidemark.protocol.home.WriteCondition;
+import dev.tidemark.protocol.home.WriteCondition.VersionType;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteResult.Outcome;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -3,11 +3,11 @@ package dev.tidemark.home.write;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.home.api.WriteResult;
-import dev.tidemark.home.api.WriteResult.Outcome;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.SourceDelta;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteResult.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** What a write does to one state of its document. */

@@ -1,6 +1,6 @@
 package dev.tidemark.home.write;
 
-import dev.tidemark.core.mapping.AnalysisBudget;
+import dev.tidemark.mapping.AnalysisBudget;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.mapping.Schema;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -2,8 +2,8 @@ package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
-import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.write.JsonMembers.Member;
+import dev.tidemark.protocol.home.WriteCondition;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

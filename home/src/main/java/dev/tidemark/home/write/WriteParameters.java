@@ -1,9 +1,9 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.home.api.WriteCondition;
-import dev.tidemark.home.api.WriteCondition.VersionType;
-import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.protocol.home.WriteCondition;
+import dev.tidemark.protocol.home.WriteCondition.VersionType;
+import dev.tidemark.protocol.home.WriteOperation;
 import java.nio.charset.StandardCharsets;
 
 /** Checks the id and the condition of a write, apart from any document. Every violation is status 400. */

@@ -9,6 +9,8 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.mapping.StrictWaiver;
+import dev.tidemark.protocol.home.RebuildOptions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +61,7 @@ class InterruptedRebuildTest {
     void rollsBackACanaryAfterLaterRebuildsHaveFailedOrWereAborted() {
         createCanary("us");
         beginRebuild(true);
-        assertThat(CatalogEditor.isStrictWaived(getIndex(), getIndex().getActiveGeneration("eu")))
+        assertThat(StrictWaiver.isStrictWaived(getIndex(), getIndex().getActiveGeneration("eu")))
                 .isFalse();
         catalog = createEditor().failRebuild(getIndex(), "document [a] does not fit");
         beginRebuild(false);
@@ -84,9 +86,9 @@ class InterruptedRebuildTest {
         Generation original = getIndex().getActiveGeneration("eu");
         for (int i = 0; i < 2; i++) {
             catalog = createEditor().beginRebuild("items", extended, options, "us"::equals);
-            assertThat(CatalogEditor.mayViolateStrict(getIndex(), original)).isFalse();
+            assertThat(StrictWaiver.mayViolateStrict(getIndex(), original)).isFalse();
             catalog = createEditor().abortRebuild("items");
-            assertThat(CatalogEditor.mayViolateStrict(getIndex(), original)).isFalse();
+            assertThat(StrictWaiver.mayViolateStrict(getIndex(), original)).isFalse();
         }
 
         if (released) {
@@ -118,7 +120,7 @@ class InterruptedRebuildTest {
                 .beginRebuild("items", LAYOUT, new RebuildOptions(Generation.Source.HOME, false), _ -> true);
 
         assertThat(getIndex().listHeldGenerations("eu")).map(Generation::number).containsExactly(1, 5);
-        assertThat(CatalogEditor.listUnreleasedRegions(getIndex())).containsExactly("eu");
+        assertThat(getIndex().listUnreleasedRegions()).containsExactly("eu");
     }
 
     @Test

@@ -20,6 +20,7 @@ import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.protocol.home.RebuildOptions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -335,7 +336,7 @@ class MembershipTest {
         change(editor -> editor.addNodes(nodes));
 
         IndexMetadata index = catalog.getIndex("items");
-        assertThat(CatalogEditor.listBuildingRegions(index)).contains("ap");
+        assertThat(index.listBuildingRegions()).contains("ap");
         assertThat(index.getActiveGeneration("ap").listReplicaNodes("ap", 1)).containsExactly("ap-1");
         assertThat(index.getTargetGeneration().listReplicaNodes("ap", 3)).containsExactly("ap-1");
         assertThat(new MembershipEditor(createEditor()).addNodes(nodes)).isSameAs(catalog);

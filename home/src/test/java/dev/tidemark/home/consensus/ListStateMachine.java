@@ -2,7 +2,7 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
-import dev.tidemark.home.api.CheckpointProtocol;
+import dev.tidemark.protocol.home.CheckpointProtocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

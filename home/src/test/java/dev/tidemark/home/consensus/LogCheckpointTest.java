@@ -3,6 +3,7 @@ package dev.tidemark.home.consensus;
 import static dev.tidemark.home.consensus.LogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.home.consensus.LogCluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import static dev.tidemark.home.consensus.LogCluster.await;
 
+import dev.tidemark.core.settings.ConsensusSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

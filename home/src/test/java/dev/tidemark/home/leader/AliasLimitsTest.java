@@ -2,8 +2,8 @@ package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.home.api.UpdateAliasesRequest;
-import dev.tidemark.home.api.UpdateAliasesRequest.Action;
+import dev.tidemark.protocol.home.UpdateAliasesRequest;
+import dev.tidemark.protocol.home.UpdateAliasesRequest.Action;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -5,8 +5,8 @@ import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResponse;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

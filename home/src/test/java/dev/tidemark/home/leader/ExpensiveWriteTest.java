@@ -2,11 +2,11 @@ package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.home.api.BeginRebuildRequest;
-import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResponse;
-import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.protocol.home.BeginRebuildRequest;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResponse;
+import dev.tidemark.protocol.home.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,8 +2,8 @@ package dev.tidemark.home.leader;
 
 import static dev.tidemark.home.leader.SimulatedHome.encodeJson;
 
-import dev.tidemark.home.api.WriteCondition;
-import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.protocol.home.WriteCondition;
+import dev.tidemark.protocol.home.WriteOperation;
 
 /** Creates operations on the index {@code items}. */
 final class Writes {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.Tick;
-import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.protocol.home.WriteResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

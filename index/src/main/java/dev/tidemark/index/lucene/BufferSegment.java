@@ -1,14 +1,14 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StepLimitException;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.MemorySegment;
 import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StepLimitException;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -1,13 +1,13 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;

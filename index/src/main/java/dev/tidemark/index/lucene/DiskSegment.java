@@ -1,6 +1,6 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.PostingsEnum;

@@ -1,7 +1,7 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Terms;

@@ -2,8 +2,6 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
 import dev.tidemark.index.memory.Vocabularies;
@@ -12,6 +10,8 @@ import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;

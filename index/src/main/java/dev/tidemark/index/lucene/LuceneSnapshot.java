@@ -1,11 +1,11 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,7 +2,6 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.TaskRunner;
@@ -10,6 +9,7 @@ import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.runtime.WorkClass;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.mapping.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.mapping.Schema;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.FieldLengthFile;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.codecs.DocValuesFormat;

@@ -1,11 +1,11 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.store.ShardState;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.mapping.Schema;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;

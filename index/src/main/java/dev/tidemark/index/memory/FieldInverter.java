@@ -1,7 +1,7 @@
 package dev.tidemark.index.memory;
 
-import dev.tidemark.core.mapping.StandardTextField;
-import dev.tidemark.core.mapping.WordTextField;
+import dev.tidemark.mapping.StandardTextField;
+import dev.tidemark.mapping.WordTextField;
 import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;

@@ -1,9 +1,9 @@
 package dev.tidemark.index.replica;
 
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.settings.IndexSettings;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.apply.HeldTicks;
-import dev.tidemark.index.config.IndexSettings;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardStorage;

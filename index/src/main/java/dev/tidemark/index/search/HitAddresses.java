@@ -1,11 +1,11 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
 import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.mapping.StoredDocuments;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.lucene.BlockChecksums;
 import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.BinaryDocValues;

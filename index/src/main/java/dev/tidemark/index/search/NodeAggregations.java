@@ -1,6 +1,6 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.index.config.SearchSettings;
+import dev.tidemark.core.settings.SearchSettings;
 import dev.tidemark.index.search.aggregation.Aggregation;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.aggregation.AggregationContext;

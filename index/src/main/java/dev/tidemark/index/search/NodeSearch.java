@@ -2,7 +2,6 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.aggregation.AggregationPass;
 import dev.tidemark.index.search.aggregation.KeyPattern;
@@ -16,6 +15,7 @@ import dev.tidemark.index.search.sort.SortParser;
 import dev.tidemark.index.search.sort.TopHitsCollector;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
 import dev.tidemark.index.view.ShardView;
+import dev.tidemark.mapping.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;

@@ -3,7 +3,7 @@ package dev.tidemark.index.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.index.config.SearchSettings;
+import dev.tidemark.core.settings.SearchSettings;
 import java.time.Duration;
 
 /** The values of the settings that bound one read. */

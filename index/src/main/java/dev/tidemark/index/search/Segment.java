@@ -1,12 +1,12 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.mapping.KeywordMapping;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
+import dev.tidemark.mapping.KeywordMapping;
+import dev.tidemark.mapping.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;

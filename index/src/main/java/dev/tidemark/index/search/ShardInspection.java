@@ -2,12 +2,12 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.query.QueryParser;
 import dev.tidemark.index.search.query.TermSuggester;
 import dev.tidemark.index.view.ShardView;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -3,7 +3,7 @@ package dev.tidemark.index.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.mapping.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.memory.Vocabularies;
+import dev.tidemark.mapping.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,11 +2,11 @@ package dev.tidemark.index.lucene;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.memory.RandomDocuments;
 import dev.tidemark.index.search.cache.FieldLengthFile;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;

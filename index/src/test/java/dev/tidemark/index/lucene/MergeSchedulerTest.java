@@ -2,8 +2,8 @@ package dev.tidemark.index.lucene;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.memory.RandomDocuments;
+import dev.tidemark.mapping.Schema;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Queue;

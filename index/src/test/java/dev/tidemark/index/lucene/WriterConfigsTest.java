@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.mapping.Schema;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

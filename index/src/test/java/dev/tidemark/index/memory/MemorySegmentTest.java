@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.mapping.Layouts;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.mapping.Layouts;
+import dev.tidemark.mapping.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.SegmentCache;
@@ -17,6 +16,7 @@ import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.SortParser;
 import dev.tidemark.index.search.sort.TopHitsCollector;
 import dev.tidemark.index.view.ShardView;
+import dev.tidemark.mapping.Schema;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

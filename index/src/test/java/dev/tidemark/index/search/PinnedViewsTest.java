@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
@@ -16,6 +15,7 @@ import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.index.view.SnapshotView;
+import dev.tidemark.mapping.StoredDocuments;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

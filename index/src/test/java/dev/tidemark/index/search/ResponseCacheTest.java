@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.mapping.Layouts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

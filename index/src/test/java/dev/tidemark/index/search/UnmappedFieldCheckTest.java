@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.memory.MemorySegment;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -2,7 +2,7 @@ package dev.tidemark.rig.command;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.config.CoreSettings;
-import dev.tidemark.index.config.IndexSettings;
+import dev.tidemark.core.settings.IndexSettings;
 import dev.tidemark.rig.local.Endpoints;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;

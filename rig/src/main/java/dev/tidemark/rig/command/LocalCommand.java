@@ -2,12 +2,12 @@ package dev.tidemark.rig.command;
 
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.core.settings.KnownSettings;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterOptions;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.rig.wan.WanCommand;
 import dev.tidemark.tools.OptionalCommand;
-import dev.tidemark.tools.setup.KnownSettings;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.PrintWriter;
 import java.nio.file.Files;

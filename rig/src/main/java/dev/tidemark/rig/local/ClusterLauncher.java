@@ -5,7 +5,7 @@ import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
-import dev.tidemark.home.consensus.ConsensusSettings;
+import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.rig.local.ClusterDirectory.State;
 import dev.tidemark.tools.setup.CredentialIssuer;
 import java.io.File;

@@ -7,7 +7,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.WitnessDirectory;
-import dev.tidemark.gateway.http.Access;
+import dev.tidemark.protocol.access.Access;
 import dev.tidemark.rig.local.ClusterDirectory.State;
 import dev.tidemark.rig.wan.WanCommand;
 import dev.tidemark.rig.wan.WanCommand.Action;

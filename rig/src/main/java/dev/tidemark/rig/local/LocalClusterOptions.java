@@ -1,7 +1,7 @@
 package dev.tidemark.rig.local;
 
 import dev.tidemark.core.config.Units;
-import dev.tidemark.transport.TransportSettings;
+import dev.tidemark.core.settings.TransportSettings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;

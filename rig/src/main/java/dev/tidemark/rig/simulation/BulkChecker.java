@@ -1,11 +1,11 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.channel.backfill.PacedBackfillRequest;
 import dev.tidemark.channel.stream.StreamMessages;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.settings.ChannelSettings;
 import dev.tidemark.index.copy.CopyProtocol;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;

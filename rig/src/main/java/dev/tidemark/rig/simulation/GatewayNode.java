@@ -1,6 +1,5 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -10,10 +9,11 @@ import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RegionReadExecutor;
 import dev.tidemark.gateway.read.RegionReader;
-import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResult;
-import dev.tidemark.home.api.WriteSender;
+import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteSender;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;

@@ -9,7 +9,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
-import dev.tidemark.home.config.HomeSettings;
+import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;

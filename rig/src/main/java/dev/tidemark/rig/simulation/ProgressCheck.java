@@ -4,8 +4,8 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
-import dev.tidemark.home.api.GetCatalogRequest;
 import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.protocol.home.GetCatalogRequest;
 import java.time.Duration;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
-import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.protocol.home.WriteResult;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
-import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.simulator.ShapedLink;
 import dev.tidemark.simulator.ShapedLink.Queueing;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package dev.tidemark.rig.simulation;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.channel.uplink.CommitPosition;
+import dev.tidemark.protocol.home.CommitPosition;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -10,7 +10,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
-import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.protocol.home.WriteOperation;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;

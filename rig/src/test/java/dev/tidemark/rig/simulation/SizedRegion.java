@@ -7,7 +7,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
-import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.protocol.home.CreateIndexRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

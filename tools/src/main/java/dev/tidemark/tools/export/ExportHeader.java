@@ -1,7 +1,7 @@
 package dev.tidemark.tools.export;
 
 import dev.tidemark.core.catalog.History;
-import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
+import dev.tidemark.protocol.history.ServedIndex;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -6,10 +6,10 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.gateway.admin.HistoryRoutes.PastIndexes;
-import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
-import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
-import dev.tidemark.home.backup.Backup;
+import dev.tidemark.protocol.history.BackupContents;
+import dev.tidemark.protocol.history.PastIndexes;
+import dev.tidemark.protocol.history.RegionHistory;
+import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.tools.LiteralJson;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
@@ -40,7 +40,7 @@ public final class IndexExport {
     private static final String RELAY_FAILURE_MESSAGE = "a relay failed while its log was read; export again";
 
     private final RestTarget gateway;
-    private final Backup backup;
+    private final BackupContents backup;
     private final Consumer<String> log;
     /** Its watermark is the end of the relays' logs. Searches answer at {@code readPointSeqNo}. */
     private final RegionHistory region;
@@ -59,7 +59,8 @@ public final class IndexExport {
     private long deleteCount;
 
     /** Fails if the region holds nothing that home or the backup lacks. {@code log} receives what the file may lack. */
-    public IndexExport(RestTarget gateway, Backup backup, String indexName, Consumer<String> log) throws IOException {
+    public IndexExport(RestTarget gateway, BackupContents backup, String indexName, Consumer<String> log)
+            throws IOException {
         this.gateway = gateway;
         this.backup = backup;
         this.log = log;
@@ -70,8 +71,8 @@ public final class IndexExport {
         region = new RelayDeletes(gateway, localEnd, 0).findLogEnd(readPoint.remoteRelays(), log);
         History history = new History(region.epochs());
         Catalog backupCatalog = backup.readCatalog();
-        sharedBackupSeqNo = history.findCommonSeqNo(
-                Math.min(region.watermark(), backup.manifest().seqNo()), backupCatalog.history());
+        sharedBackupSeqNo =
+                history.findCommonSeqNo(Math.min(region.watermark(), backup.getSeqNo()), backupCatalog.history());
         long afterSeqNo = sharedBackupSeqNo;
         long sharedHomeSeqNo = sharedBackupSeqNo;
         if (region.homeEpochs() != null) {
@@ -81,9 +82,9 @@ public final class IndexExport {
                         + " region that 'status' shows in the state mismatch");
             }
             afterSeqNo = Math.min(afterSeqNo, sharedHomeSeqNo);
-        } else if (region.watermark() < backup.manifest().seqNo() && afterSeqNo == region.watermark()) {
+        } else if (region.watermark() < backup.getSeqNo() && afterSeqNo == region.watermark()) {
             throw new IOException("the region's watermark " + region.watermark() + " is below the backup's seq_no "
-                    + backup.manifest().seqNo() + ", so it has nothing to export");
+                    + backup.getSeqNo() + ", so it has nothing to export");
         }
         List<ServedIndex> indexes = region.watermark() == readPointSeqNo
                 ? region.indexes()
@@ -97,10 +98,10 @@ public final class IndexExport {
         backupHasIndex = index.id() <= sharedBackupSeqNo
                 && backupCatalog.findIndex(index.id()).isPresent();
         // The definitions where the histories part tell a lost change from one at the recovered home.
-        Optional<List<ServedIndex>> baseIndexes = sharedHomeSeqNo == sharedBackupSeqNo
-                        && sharedBackupSeqNo == backup.manifest().seqNo()
-                ? Optional.of(ServedIndex.describeIndexes(backupCatalog, region.name()))
-                : fetchPastIndexes(sharedHomeSeqNo);
+        Optional<List<ServedIndex>> baseIndexes =
+                sharedHomeSeqNo == sharedBackupSeqNo && sharedBackupSeqNo == backup.getSeqNo()
+                        ? Optional.of(ServedIndex.describeIndexes(backupCatalog, region.name()))
+                        : fetchPastIndexes(sharedHomeSeqNo);
         Map<String, String> baseIndexNamesByAlias = new TreeMap<>();
         ServedIndex baseIndex = null;
         for (ServedIndex past : baseIndexes.orElse(List.of())) {

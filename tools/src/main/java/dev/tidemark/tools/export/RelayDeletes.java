@@ -1,10 +1,10 @@
 package dev.tidemark.tools.export;
 
-import dev.tidemark.channel.relay.DeleteScan.DeletePage;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
+import dev.tidemark.protocol.history.DeletePage;
+import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.tools.ParallelTasks;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;

@@ -1,7 +1,7 @@
 package dev.tidemark.tools.setup;
 
-import dev.tidemark.gateway.http.Access;
-import dev.tidemark.gateway.http.ApiKeys;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.access.ApiKeys;
 import dev.tidemark.transport.tls.CertificateAuthority;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;

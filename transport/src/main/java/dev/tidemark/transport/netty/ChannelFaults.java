@@ -1,7 +1,7 @@
 package dev.tidemark.transport.netty;
 
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.transport.TransportSettings;
+import dev.tidemark.core.settings.TransportSettings;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;

@@ -1,6 +1,6 @@
 package dev.tidemark.transport.netty;
 
-import dev.tidemark.transport.LivenessTimeouts;
+import dev.tidemark.core.settings.LivenessTimeouts;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.config.SearchSettings;
+import dev.tidemark.core.settings.SearchSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;

@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.mapping.NumericType;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

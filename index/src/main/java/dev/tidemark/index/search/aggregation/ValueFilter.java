@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.query.JsonQueries;
+import dev.tidemark.mapping.NumericType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;

@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.cache;
 
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;

@@ -1,12 +1,12 @@
 package dev.tidemark.index.search.fetch;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.KeywordMapping;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StandardTextField;
 import dev.tidemark.index.memory.AsciiTokenizer;
 import dev.tidemark.index.search.cache.InterruptibleTerms;
+import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.KeywordMapping;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StandardTextField;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

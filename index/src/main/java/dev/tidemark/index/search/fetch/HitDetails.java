@@ -2,13 +2,13 @@ package dev.tidemark.index.search.fetch;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.KeywordMapping;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
-import dev.tidemark.core.mapping.TextMapping;
 import dev.tidemark.index.search.query.FieldPatterns;
 import dev.tidemark.index.search.query.HighlightQueries;
+import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.KeywordMapping;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
+import dev.tidemark.mapping.TextMapping;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

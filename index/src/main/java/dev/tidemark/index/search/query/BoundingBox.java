@@ -2,9 +2,9 @@ package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.GeoPoint;
-import dev.tidemark.core.mapping.GeoPointMapping;
+import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.GeoPoint;
+import dev.tidemark.mapping.GeoPointMapping;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

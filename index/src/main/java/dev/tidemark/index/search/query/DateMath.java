@@ -2,7 +2,7 @@ package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.DateFormat;
+import dev.tidemark.mapping.DateFormat;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;

@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.query;
 
-import dev.tidemark.core.mapping.GeoPoint;
-import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.mapping.GeoPoint;
+import dev.tidemark.mapping.NumericType;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.geo.GeoEncodingUtils;

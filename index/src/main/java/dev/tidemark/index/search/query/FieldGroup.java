@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.TextMapping;
+import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.TextMapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.Wildcards;
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.Schema;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

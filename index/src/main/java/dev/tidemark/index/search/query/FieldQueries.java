@@ -1,14 +1,14 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.DateFormat;
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.GeoPoint;
-import dev.tidemark.core.mapping.GeoPointMapping;
-import dev.tidemark.core.mapping.KeywordMapping;
-import dev.tidemark.core.mapping.NumericMapping;
-import dev.tidemark.core.mapping.NumericType;
-import dev.tidemark.core.mapping.TextMapping;
+import dev.tidemark.mapping.DateFormat;
+import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.GeoPoint;
+import dev.tidemark.mapping.GeoPointMapping;
+import dev.tidemark.mapping.KeywordMapping;
+import dev.tidemark.mapping.NumericMapping;
+import dev.tidemark.mapping.NumericType;
+import dev.tidemark.mapping.TextMapping;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

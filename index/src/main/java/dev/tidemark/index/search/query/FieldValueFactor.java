@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.mapping.NumericType;
 
 /** The {@code field_value_factor} function. {@code missingValue} is NaN if every document must have a value. */
 public record FieldValueFactor(String fieldName, NumericType type, float factor, Modifier modifier, double missingValue)

@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.mapping.AnalysisBudget;
+import dev.tidemark.mapping.AnalysisBudget;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.BytesRef;
 

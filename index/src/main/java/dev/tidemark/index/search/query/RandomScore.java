@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.query;
 
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;

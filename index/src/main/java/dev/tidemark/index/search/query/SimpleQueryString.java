@@ -2,9 +2,9 @@ package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.query.MatchOptions.Mode;
+import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.Schema;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

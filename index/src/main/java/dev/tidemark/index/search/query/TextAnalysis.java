@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.query;
 
-import dev.tidemark.core.mapping.Analyzers;
+import dev.tidemark.mapping.Analyzers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.GeoPointMapping;
-import dev.tidemark.core.mapping.KeywordMapping;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.TextMapping;
 import dev.tidemark.index.search.query.MatchOptions.Mode;
+import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.GeoPointMapping;
+import dev.tidemark.mapping.KeywordMapping;
+import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.TextMapping;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.tidemark.index.search.sort;
 
-import dev.tidemark.core.mapping.GeoPoint;
-import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.search.query.ColumnQuery;
 import dev.tidemark.index.search.query.GeoArea;
+import dev.tidemark.mapping.GeoPoint;
+import dev.tidemark.mapping.NumericType;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.geo.GeoEncodingUtils;

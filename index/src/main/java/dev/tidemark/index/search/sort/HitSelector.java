@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.sort;
 
-import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.mapping.NumericType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,13 +1,13 @@
 package dev.tidemark.index.search.sort;
 
-import dev.tidemark.core.mapping.NumericMapping;
-import dev.tidemark.core.mapping.NumericType;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.search.query.ColumnQuery;
 import dev.tidemark.index.search.query.NumericRange;
+import dev.tidemark.mapping.NumericMapping;
+import dev.tidemark.mapping.NumericType;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

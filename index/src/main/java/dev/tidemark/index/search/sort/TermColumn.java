@@ -1,9 +1,9 @@
 package dev.tidemark.index.search.sort;
 
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.execution.Workspace;
+import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedDocValues;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Wildcards;
-import dev.tidemark.core.mapping.DateFormat;
+import dev.tidemark.mapping.DateFormat;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

@@ -1,6 +1,0 @@
-package dev.tidemark.core.verify;
-
-import java.util.List;
-
-/** The documents of some hash ranges, one by one. */
-public record DigestList(List<DocumentDigest> digests) {}

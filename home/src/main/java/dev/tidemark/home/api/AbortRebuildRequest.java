@@ -1,4 +1,0 @@
-package dev.tidemark.home.api;
-
-/** Aborts the running rebuild; status 409 once a region has switched. */
-public record AbortRebuildRequest(String indexName) implements CatalogChange.OfRebuild {}

@@ -1,7 +1,0 @@
-package dev.tidemark.home.api;
-
-import dev.tidemark.core.config.NodeSpec;
-import java.util.List;
-
-/** Adds nodes, and with them any region that they name. */
-public record AddNodesRequest(List<NodeSpec> nodes) implements CatalogChange {}

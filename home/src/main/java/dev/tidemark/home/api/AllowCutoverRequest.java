@@ -1,7 +1,0 @@
-package dev.tidemark.home.api;
-
-import org.jspecify.annotations.Nullable;
-
-/** Lets {@code region}, or every region if it is null, switch to the new generation once it is ready. */
-public record AllowCutoverRequest(
-        String indexName, @Nullable String region) implements CatalogChange.OfRebuild {}

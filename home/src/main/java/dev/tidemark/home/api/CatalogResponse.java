@@ -1,6 +1,0 @@
-package dev.tidemark.home.api;
-
-import dev.tidemark.core.catalog.Catalog;
-
-/** A committed catalog. A read point at or past {@code tickSeqNo} uses this catalog or a later one. */
-public record CatalogResponse(Catalog catalog, long tickSeqNo) {}

@@ -1,4 +1,0 @@
-package dev.tidemark.home.api;
-
-/** Creates an index from the JSON {@code body} of {@code PUT /{index}}, which may be empty. */
-public record CreateIndexRequest(String indexName, byte[] body) implements CatalogChange {}

@@ -1,4 +1,0 @@
-package dev.tidemark.home.api;
-
-/** Begins the drain of a node, or cancels it if not {@code draining}. */
-public record DrainNodeRequest(String node, boolean draining) implements CatalogChange {}

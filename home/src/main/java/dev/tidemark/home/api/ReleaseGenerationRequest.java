@@ -1,4 +1,0 @@
-package dev.tidemark.home.api;
-
-/** Stops keeping the generation before the latest rebuild in the regions that have switched. */
-public record ReleaseGenerationRequest(String indexName) implements CatalogChange.OfRebuild {}

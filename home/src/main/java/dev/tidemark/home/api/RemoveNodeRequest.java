@@ -1,4 +1,0 @@
-package dev.tidemark.home.api;
-
-/** Removes a drained node. */
-public record RemoveNodeRequest(String node) implements CatalogChange {}

@@ -1,4 +1,0 @@
-package dev.tidemark.home.api;
-
-/** Makes every region replace its state with home's. Fails with status 409 unless a region has another history. */
-public record ReseedRequest() implements CatalogChange {}

@@ -1,2 +1,0 @@
-/** The requests that a gateway sends to the leader through {@code HomeClient.callLeader}, and their responses. */
-package dev.tidemark.home.api;

@@ -1,0 +1,237 @@
+package dev.tidemark.mapping;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.Wildcards;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.mapping.ObjectMapping.Dynamic;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Finds the differences between two mappings. A breaking one makes an unchanged query match other documents, or return hidden fields. */
+public final class MappingChanges {
+    private MappingChanges() {}
+
+    /** Returns, by field name, the breaking changes, the added fields, and those with other parameters. */
+    public static Map<String, String> findChanges(Layout previous, Layout next) {
+        Map<String, String> changes = findBreakingChanges(Schema.of(previous), Schema.of(next));
+        JsonNode previousMappings = Json.MAPPER.readTree(previous.mappingsJson());
+        JsonNode nextMappings = Json.MAPPER.readTree(next.mappingsJson());
+        for (FieldMapping field : Schema.of(next).getFields()) {
+            JsonNode before = findParameters(previousMappings, field.getName());
+            JsonNode after = findParameters(nextMappings, field.getName());
+            if (!after.equals(before)) {
+                changes.putIfAbsent(
+                        field.getName(),
+                        before.isMissingNode() ? "is added as " + after : "changes from " + before + " to " + after);
+            }
+        }
+        return changes;
+    }
+
+    /** Returns the mappings of {@code layout} with the fields and templates of {@code additions}. Throws if that would change a field. */
+    public static ObjectNode addMappings(Layout layout, JsonNode additions, int maxDepth) {
+        ObjectNode mappings = Layouts.renderMappings(layout);
+        mergeDefinition("", mappings, MappingParser.normalizeMappings(additions, maxDepth));
+        return mappings;
+    }
+
+    /** Returns whether {@code previous} has {@code dynamic: strict}, and {@code next} differs from it only as {@link #addMappings} allows. */
+    public static boolean extendsStrictMappings(Layout previous, Layout next) {
+        if (!previous.settingsJson().equals(next.settingsJson())
+                || previous.mappingsJson().equals(next.mappingsJson())
+                || !Layouts.renderMappings(previous).findValues("dynamic").contains(Json.MAPPER.stringNode("strict"))) {
+            return false;
+        }
+        try {
+            return addMappings(previous, Layouts.renderMappings(next), Integer.MAX_VALUE)
+                    .equals(Layouts.renderMappings(next));
+        } catch (ApiException _) {
+            return false;
+        }
+    }
+
+    private static void mergeDefinition(String path, ObjectNode existing, ObjectNode added) {
+        List<String> changeableKeys = List.of("properties", "fields", "dynamic");
+        ObjectNode before = Json.MAPPER
+                .createObjectNode()
+                .put("type", "object")
+                .setAll(existing)
+                .without(changeableKeys);
+        ObjectNode after = Json.MAPPER
+                .createObjectNode()
+                .put("type", "object")
+                .setAll(added)
+                .without(changeableKeys);
+        if (!path.isEmpty() && !before.equals(after)) {
+            throw createChangeError("field [" + path + "]", before, after);
+        }
+        JsonObjectReader reader = new JsonObjectReader(added, "mappings", MappingParser.ERROR_TYPE);
+        added.forEachEntry((key, value) -> {
+            switch (key) {
+                case "properties", "fields" ->
+                    reader.listProperties(key).forEach(child -> {
+                        if (existing.path(key).get(child.getKey()) instanceof ObjectNode known
+                                && child.getValue() instanceof ObjectNode definition) {
+                            mergeDefinition(
+                                    path.isEmpty() ? child.getKey() : path + "." + child.getKey(), known, definition);
+                        } else {
+                            existing.withObjectProperty(key).set(child.getKey(), child.getValue());
+                        }
+                    });
+                case "dynamic_templates" -> {
+                    Map<List<String>, JsonNode> templatesByName = new LinkedHashMap<>();
+                    Stream.concat(existing.path(key).valueStream(), reader.listNodes(key).stream())
+                            .forEach(template -> templatesByName.put(List.copyOf(template.propertyNames()), template));
+                    existing.putArray(key).addAll(templatesByName.values());
+                }
+                case "_source" ->
+                    reader.listProperties(key).forEach(parameter -> {
+                        JsonNode known =
+                                existing.withObjectProperty(key).putIfAbsent(parameter.getKey(), parameter.getValue());
+                        if (known != null && !known.equals(parameter.getValue())) {
+                            throw createChangeError(
+                                    "[_source." + parameter.getKey() + "]", known, parameter.getValue());
+                        }
+                    });
+                default -> {
+                    if (path.isEmpty() || key.equals("dynamic")) {
+                        existing.set(key, value);
+                    }
+                }
+            }
+        });
+    }
+
+    private static ApiException createChangeError(String subject, JsonNode before, JsonNode after) {
+        return ApiException.illegalArgument(
+                subject + " changes from " + before + " to " + after + " only by a rebuild: POST /{index}/_rebuild");
+    }
+
+    /** Returns the definition of a field or multi-field without its own multi-fields, or a missing node. */
+    private static JsonNode findParameters(JsonNode mappings, String fieldName) {
+        JsonNode definition = mappings;
+        for (String name : fieldName.split("\\.", -1)) {
+            definition = definition
+                    .path(definition.has("fields") ? "fields" : "properties")
+                    .path(name);
+        }
+        return definition instanceof ObjectNode object ? object.deepCopy().without("fields") : definition;
+    }
+
+    /** Returns, by field name, how {@code next} drops or retypes the values that {@code previous} indexes, or exposes those that it hides. */
+    public static Map<String, String> findBreakingChanges(Schema previous, Schema next) {
+        Map<String, String> changes = new TreeMap<>();
+        for (FieldMapping field : previous.getFields()) {
+            String name = field.getName();
+            if (!(next.findMapping(name) instanceof FieldMapping nextField)) {
+                changes.put(name, "is dropped");
+                continue;
+            }
+            if (!nextField.getTypeName().equals(field.getTypeName())) {
+                changes.put(name, "changes from " + field.getTypeName() + " to " + nextField.getTypeName());
+            } else if (isSearchable(previous, field)
+                    && (!isSearchable(next, nextField) || (field.isIndexed() && !nextField.isIndexed()))) {
+                changes.put(name, "is no longer indexed");
+            } else if (isSearchable(previous, field)) {
+                String parameter = nextField.findNarrowedParameter(field);
+                if (parameter != null) {
+                    changes.put(name, "may lose values by its new [" + parameter + "]");
+                }
+            }
+        }
+        for (FieldMapping field : previous.getFields()) {
+            // The confirmation of a dropped field covers its copies.
+            if (previous.readsPath(field.getName())
+                    && next.findMapping(field.getName()) instanceof FieldMapping nextField) {
+                addLostCopies(nextField, field.copyTargets, next, changes);
+            }
+        }
+        DynamicTemplates templates = previous.findCopyingTemplates();
+        if (templates != null) {
+            addLostTemplateCopies(templates, previous, next, changes);
+        }
+        List<String> exposedPatterns = listExposedPatterns(previous, next);
+        if (!exposedPatterns.isEmpty()) {
+            changes.put(StoredDocuments.SOURCE_FIELD, "exposes the hidden fields " + exposedPatterns);
+        }
+        return changes;
+    }
+
+    /** Returns the patterns of fields that the {@code _source} filter of {@code previous} hides, and that of {@code next} may not. */
+    public static List<String> listExposedPatterns(Schema previous, Schema next) {
+        List<String> exposedPatterns = listUncoveredPatterns(previous.getSourceExcludes(), next.getSourceExcludes());
+        if (exposedPatterns.isEmpty() && !previous.getSourceIncludes().isEmpty()) {
+            exposedPatterns = listUncoveredPatterns(
+                    next.getSourceIncludes().isEmpty() ? List.of("*") : next.getSourceIncludes(),
+                    previous.getSourceIncludes());
+        }
+        return exposedPatterns;
+    }
+
+    /** Returns those of {@code patterns} that may select a path which {@code others} do not. A pattern also selects the paths below its matches. */
+    private static List<String> listUncoveredPatterns(List<String> patterns, List<String> others) {
+        Set<String> otherPatterns = new HashSet<>(others);
+        return patterns.stream()
+                .filter(pattern -> !otherPatterns.contains(pattern)
+                        && others.stream()
+                                .noneMatch(other -> Wildcards.matchesWildcard(other, pattern)
+                                        || Wildcards.matchesWildcard(other + ".*", pattern)))
+                .toList();
+    }
+
+    /** A template stops copying a value if it changes, if the value gets a mapping, or if its object is no longer dynamic. */
+    private static void addLostTemplateCopies(
+            DynamicTemplates templates, Schema previous, Schema next, Map<String, String> changes) {
+        templates
+                .listLostTargets(next.findCopyingTemplates())
+                .forEach(target -> changes.putIfAbsent(target, describeLostCopy("dynamic_templates")));
+        for (FieldMapping field : next.getFields()) {
+            String name = field.getName();
+            String parentPath = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+            if (previous.findDynamic(name) == Dynamic.TRUE && !(next.findMapping(parentPath) instanceof FieldMapping)) {
+                addLostCopies(field, templates.listPossibleTargets(field), next, changes);
+            }
+        }
+        Set<String> prefixes = new TreeSet<>(previous.listObjectPrefixes());
+        prefixes.addAll(next.listObjectPrefixes());
+        for (String prefix : prefixes) {
+            Dynamic dynamic = next.findDynamic(prefix);
+            // Under strict, a document with such a value fails the rebuild.
+            if (previous.findDynamic(prefix) == Dynamic.TRUE && dynamic != Dynamic.TRUE && dynamic != Dynamic.STRICT) {
+                templates
+                        .listPossibleTargetsBelow(prefix)
+                        .forEach(target -> changes.putIfAbsent(
+                                target.getName(), describeLostCopy(prefix + "*") + " from [dynamic_templates]"));
+            }
+        }
+    }
+
+    private static void addLostCopies(
+            FieldMapping nextField, List<FieldMapping> previousTargets, Schema next, Map<String, String> changes) {
+        Set<Mapping> nextTargets =
+                next.readsPath(nextField.getName()) ? new HashSet<>(nextField.copyTargets) : new HashSet<>();
+        for (FieldMapping target : previousTargets) {
+            if (!nextTargets.contains(next.findMapping(target.getName()))) {
+                changes.putIfAbsent(target.getName(), describeLostCopy(nextField.getName()));
+            }
+        }
+    }
+
+    private static String describeLostCopy(String origin) {
+        return "no longer receives the values of [" + origin + "]";
+    }
+
+    static boolean isSearchable(Schema schema, FieldMapping field) {
+        return (field.isIndexed() || field.hasDocValues()) && schema.readsPath(field.getName());
+    }
+}

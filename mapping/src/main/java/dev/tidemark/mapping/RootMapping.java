@@ -1,0 +1,16 @@
+package dev.tidemark.mapping;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed {@code mappings} object.
+ *
+ * @param copyingTemplates null unless a dynamic template has a {@code copy_to}
+ */
+record RootMapping(
+        ObjectMapping object,
+        @Nullable DynamicTemplates copyingTemplates,
+        boolean indexesUnmappedPaths,
+        List<String> sourceIncludes,
+        List<String> sourceExcludes) {}

@@ -1,0 +1,2 @@
+/** Field types and analysis. */
+package dev.tidemark.mapping;

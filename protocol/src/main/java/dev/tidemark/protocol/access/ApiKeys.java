@@ -1,0 +1,95 @@
+package dev.tidemark.protocol.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hashes of a cluster's API keys, one {@code NAME ROLE sha256:HEX} line each. A key has 256 random bits, so its
+ * hash needs neither a salt nor stretching. Immutable.
+ */
+public final class ApiKeys {
+    private static final Pattern LINE = Pattern.compile("(\\S+)\\s+(read|write|admin)\\s+sha256:([0-9a-f]{64})");
+
+    /** One key, without the key itself. */
+    public record Entry(String name, Access role, byte[] hash) {}
+
+    private final List<Entry> entries;
+
+    private ApiKeys(List<Entry> entries) {
+        this.entries = entries;
+    }
+
+    /** An error names the line and does not quote it, because it may hold a pasted key. */
+    public static ApiKeys readFile(Path file) {
+        List<String> lines;
+        try {
+            lines = Files.readAllLines(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "cannot read " + file + ", which 'tidemark init' writes: "
+                            + e.getClass().getSimpleName(),
+                    e);
+        }
+        List<Entry> entries = new ArrayList<>();
+        for (int i = 0; i < lines.size(); i++) {
+            String line = lines.get(i).replace("\uFEFF", "").strip();
+            Matcher fields = LINE.matcher(line);
+            if (fields.matches()) {
+                Access role = Access.valueOf(fields.group(2).toUpperCase(Locale.ROOT));
+                entries.add(new Entry(fields.group(1), role, HexFormat.of().parseHex(fields.group(3))));
+            } else if (!line.isEmpty() && !line.startsWith("#")) {
+                throw new IllegalArgumentException(
+                        file + ":" + (i + 1) + ": expected NAME read|write|admin sha256:HEX");
+            }
+        }
+        return new ApiKeys(List.copyOf(entries));
+    }
+
+    public static String generateKey() {
+        byte[] bytes = new byte[32];
+        new SecureRandom().nextBytes(bytes);
+        return "tm_" + HexFormat.of().formatHex(bytes);
+    }
+
+    public static String formatLine(String name, Access role, String key) {
+        return name + " " + role + " sha256:" + HexFormat.of().formatHex(computeHash(key)) + "\n";
+    }
+
+    public List<String> listNames() {
+        return entries.stream().map(Entry::name).toList();
+    }
+
+    /** Compares with every hash in full, so the time that it takes does not depend on what matches. */
+    public @Nullable Entry findEntry(String key) {
+        byte[] hash = computeHash(key);
+        Entry match = null;
+        for (Entry entry : entries) {
+            if (MessageDigest.isEqual(entry.hash(), hash)) {
+                match = entry;
+            }
+        }
+        return match;
+    }
+
+    private static byte[] computeHash(String key) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(key.getBytes(UTF_8));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package dev.tidemark.protocol.history;
+
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.record.DocumentRecord;
+import java.util.List;
+
+/**
+ * All deletes of the index in a range of positions. The range is empty if the log has no further record.
+ *
+ * @param afterSeqNo above the requested one if the log lacks the records in between
+ */
+public record DeletePage(
+        List<History.Epoch> epochs,
+        long afterSeqNo,
+        long lastSeqNo,
+        long headSeqNo,
+        List<DocumentRecord.Delete> deletes,
+        List<DocumentRecord.Put> puts) {}

@@ -1,0 +1,34 @@
+package dev.tidemark.protocol.history;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.mapping.Layouts;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * An index as a region serves it.
+ *
+ * @param id the position at which the index was created
+ */
+public record ServedIndex(long id, String name, List<String> aliases, JsonNode settings, JsonNode mappings) {
+    public static ServedIndex describeIndex(IndexMetadata index, Generation generation) {
+        return new ServedIndex(
+                index.id(),
+                index.name(),
+                index.aliases(),
+                Layouts.renderSettings(generation.layout()).required("index"),
+                Layouts.renderMappings(generation.layout()));
+    }
+
+    public static List<ServedIndex> describeIndexes(Catalog catalog, String region) {
+        return catalog.indexes().stream()
+                .map(index -> describeIndex(index, index.getActiveGeneration(region)))
+                .toList();
+    }
+
+    public boolean hasNameOrAlias(String candidate) {
+        return name.equals(candidate) || aliases.contains(candidate);
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tidemark.protocol.home;
+
+import dev.tidemark.transport.Request;
+
+/**
+ * A change of the catalog that a client asks for. {@link CatalogChangeSender} sends it inside a {@link CatalogChangeRequest}.
+ * It travels as a request of its own only from or to a node of release 0.2.0, during a rolling upgrade.
+ */
+public sealed interface CatalogChange extends Request<CatalogResponse>
+        permits CatalogChange.OfIndex,
+                AddNodesRequest,
+                CreateIndexRequest,
+                DrainNodeRequest,
+                RemoveNodeRequest,
+                RemoveRegionRequest,
+                ReseedRequest,
+                UpdateAliasesRequest,
+                UpdateSettingsRequest {
+    /** A change of an existing index. */
+    sealed interface OfIndex extends CatalogChange
+            permits OfRebuild, BeginRebuildRequest, DeleteIndexRequest, UpdateIndexSettingsRequest {
+        String indexName();
+    }
+
+    /** A change of the latest rebuild of an index. */
+    sealed interface OfRebuild extends OfIndex
+            permits AbortRebuildRequest,
+                    AllowCutoverRequest,
+                    ReleaseGenerationRequest,
+                    RollBackRebuildRequest,
+                    RollBackRegionRequest {}
+
+    @Override
+    default Class<CatalogResponse> getResponseType() {
+        return CatalogResponse.class;
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tidemark.protocol.home;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Units;
+import dev.tidemark.mapping.MappingChanges;
+import dev.tidemark.mapping.Schema;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The keys of a rebuild request other than its layout.
+ *
+ * @param confirmedFields the fields that the new mapping may drop or retype
+ * @param keepPrevious how long the previous generation stays current after the last cutover
+ */
+public record RebuildOptions(
+        Generation.Source source, boolean manualCutover, List<String> confirmedFields, Duration keepPrevious) {
+    public static final String CONFIRMED_FIELDS_KEY = "confirm_field_changes";
+
+    public RebuildOptions(Generation.Source source, boolean manualCutover) {
+        this(source, manualCutover, List.of(), Duration.ZERO);
+    }
+
+    /** Parses the options and removes them from {@code body}, or throws status 400. */
+    public static RebuildOptions extractOptions(ObjectNode body) {
+        // Every region keeps whole sources, so "auto" can always read locally.
+        boolean fromHome =
+                extractChoice(body, "source", List.of("auto", "home", "local")).equals("home");
+        boolean manual =
+                extractChoice(body, "cutover", List.of("auto", "manual")).equals("manual");
+        List<String> confirmedFields =
+                new JsonObjectReader(body, "rebuild", "illegal_argument_exception").listStrings(CONFIRMED_FIELDS_KEY);
+        Duration keepPrevious;
+        try {
+            keepPrevious = Units.parseDuration(new JsonObjectReader(body, "rebuild", "illegal_argument_exception")
+                    .getString("keep_previous", "0s"));
+        } catch (IllegalArgumentException e) {
+            throw ApiException.illegalArgument("invalid [keep_previous]: " + e.getMessage());
+        }
+        body.remove(List.of(CONFIRMED_FIELDS_KEY, "keep_previous"));
+        return new RebuildOptions(
+                fromHome ? Generation.Source.HOME : Generation.Source.LOCAL, manual, confirmedFields, keepPrevious);
+    }
+
+    /** Throws status 400 if {@code next} drops or retypes a field of {@code previous} that is not confirmed. */
+    public void checkFieldChanges(Layout previous, Layout next) {
+        Map<String, String> changes = MappingChanges.findBreakingChanges(Schema.of(previous), Schema.of(next));
+        String unconfirmed = changes.entrySet().stream()
+                .filter(change -> !confirmedFields.contains(change.getKey()))
+                .map(change -> "[" + change.getKey() + "] " + change.getValue())
+                .collect(Collectors.joining(", "));
+        if (!unconfirmed.isEmpty()) {
+            throw ApiException.illegalArgument(
+                    "the new mappings replace the old ones, and change what existing queries match or return: "
+                            + unconfirmed
+                            + "; keep these fields, each [copy_to] and [_source], or confirm a rebuild with \""
+                            + CONFIRMED_FIELDS_KEY + "\": "
+                            + Json.MAPPER.writeValueAsString(changes.keySet())
+                            + " (--confirm-field-changes of tidemark rebuild)");
+        }
+    }
+
+    private static String extractChoice(ObjectNode body, String key, List<String> choices) {
+        JsonNode value = body.remove(key);
+        if (value == null) {
+            return choices.getFirst();
+        }
+        if (!value.isString() || !choices.contains(value.asString())) {
+            throw ApiException.illegalArgument("[" + key + "] must be one of " + choices + ", got [" + value + "]");
+        }
+        return value.asString();
+    }
+}

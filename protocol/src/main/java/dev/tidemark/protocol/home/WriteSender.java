@@ -1,0 +1,160 @@
+package dev.tidemark.protocol.home;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.protocol.home.WriteDelivery.Attempt;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.net.NoRouteToHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends write requests to home, and sends each again until its outcome is known or its timeout ends. Home executes an
+ * operation at most once, and only before that timeout ends. Thread-safe.
+ */
+public final class WriteSender {
+    /** A recent timestamp keeps deadlines accurate, and {@code afterSeqNo} within the receipts that log nodes retain. */
+    private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration RESEND_DELAY = Duration.ofMillis(25);
+
+    /** A deadline loses 1% of the sample's age, and no refresh succeeds on a route that is slower than its timeout. */
+    private static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(30);
+
+    private final HomeClient home;
+    private final EventLoop loop;
+    private final long senderId;
+    private final AtomicLong requestCount = new AtomicLong();
+    private volatile @Nullable ClockSample latestSample;
+    private volatile long lastEpochId;
+
+    public WriteSender(RoleContext context, HomeClient home) {
+        this.home = home;
+        loop = context.loop();
+        senderId = context.random().nextLong();
+        loop.schedulePeriodically(REFRESH_INTERVAL, this::refreshSample);
+    }
+
+    /**
+     * Returns one result for each operation. A failure with a 4xx status, of the future or of a result, means that the
+     * operations are not saved. With any other failure their outcome is unknown.
+     */
+    public CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, Duration timeout) {
+        Call call = new Call(request, timeout);
+        call.startAttempt();
+        return call.results;
+    }
+
+    /** Returns the epoch of the latest results, which identifies the history of the positions returned so far. */
+    public long getLastEpochId() {
+        return lastEpochId;
+    }
+
+    private void refreshSample() {
+        ClockSample sample = latestSample;
+        if (sample == null || loop.getNanoTime() - sample.receivedNanos() > REFRESH_INTERVAL.toNanos() / 2) {
+            var _ = home.callLeader(Lane.REQUEST, ClockSample.TIMESTAMP_REQUEST, true, REFRESH_TIMEOUT)
+                    .thenApply(this::recordSample);
+        }
+    }
+
+    private ClockSample recordSample(WriteResponse response) {
+        ClockSample sample = new ClockSample(response.timestamp(), loop.getNanoTime(), response.ordersCatalogChanges());
+        latestSample = sample;
+        return sample;
+    }
+
+    /** One request. At most one of its transmissions is unsettled at a time, which orders all access to its state. */
+    private final class Call {
+        private final CompletableFuture<List<WriteResult>> results = new CompletableFuture<>();
+        private final UUID requestId = new UUID(senderId, requestCount.incrementAndGet());
+        private final List<Attempt> unconfirmedAttempts = new ArrayList<>();
+        private final WriteRequest request;
+        private final Duration timeout;
+        private final long deadlineNanos;
+
+        Call(WriteRequest request, Duration timeout) {
+            this.request = request;
+            this.timeout = timeout;
+            deadlineNanos = loop.getNanoTime() + timeout.toNanos();
+        }
+
+        void startAttempt() {
+            ClockSample sample = latestSample;
+            if (sample == null || loop.getNanoTime() - sample.receivedNanos() > MAX_SAMPLE_AGE.toNanos()) {
+                callLeader(ClockSample.TIMESTAMP_REQUEST);
+            } else {
+                sendAttempt(sample);
+            }
+        }
+
+        private void sendAttempt(ClockSample sample) {
+            if (!sample.checksMaxSeqNo()
+                    && request.operations().stream()
+                            .anyMatch(operation -> operation.condition() != null
+                                    && operation.condition().ifMaxSeqNo() != null)) {
+                String reason = "[if_max_seq_no] needs a leader of release 0.3.0 or later";
+                results.completeExceptionally(
+                        unconfirmedAttempts.isEmpty()
+                                ? ApiException.illegalArgument(reason)
+                                : ApiException.unavailable(reason));
+                return;
+            }
+            // A leader recognizes duplicates until the deadline, so all transmissions to it must have the same one.
+            Attempt attempt = unconfirmedAttempts.stream()
+                    .filter(earlier -> earlier.epochId() == sample.timestamp().epochId())
+                    .findAny()
+                    .orElseGet(() -> new Attempt(
+                            sample.timestamp().epochId(),
+                            sample.timestamp().seqNo(),
+                            sample.convertDeadline(deadlineNanos)));
+            callLeader(request.withDelivery(new WriteDelivery(requestId, attempt, List.copyOf(unconfirmedAttempts))));
+        }
+
+        private void callLeader(WriteRequest transmission) {
+            Duration remaining = Duration.ofNanos(deadlineNanos - loop.getNanoTime());
+            var _ = home.callLeader(Lane.REQUEST, transmission, false, remaining)
+                    .whenComplete((response, failure) -> {
+                        if (failure != null) {
+                            handleFailure(transmission.delivery(), Futures.unwrapFailure(failure));
+                            return;
+                        }
+                        ClockSample sample = recordSample(response);
+                        if (response.results().size() < request.operations().size()) {
+                            sendAttempt(sample);
+                        } else {
+                            lastEpochId = sample.timestamp().epochId();
+                            results.complete(response.results());
+                        }
+                    });
+        }
+
+        private void handleFailure(@Nullable WriteDelivery delivery, Throwable failure) {
+            if (!(failure instanceof ApiException error)) {
+                results.completeExceptionally(failure);
+            } else if (error.getCause() instanceof NoRouteToHostException
+                    || (error.getStatus() != 503 && unconfirmedAttempts.isEmpty())) {
+                results.completeExceptionally(error);
+            } else if (deadlineNanos - loop.getNanoTime() <= RESEND_DELAY.toNanos()) {
+                results.completeExceptionally(
+                        ApiException.unavailable("home did not confirm the write within its [timeout] of "
+                                + timeout.toMillis() + " ms: " + error.getReason()));
+            } else {
+                if (delivery != null && !unconfirmedAttempts.contains(delivery.attempt())) {
+                    unconfirmedAttempts.add(delivery.attempt());
+                }
+                // The leader has probably changed, and the next one would decline whole requests for the old epoch.
+                latestSample = null;
+                loop.schedule(RESEND_DELAY, this::startAttempt);
+            }
+        }
+    }
+}
