@@ -36,6 +36,8 @@ class Record:
     confirmed_watermark: int = 0  # the highest watermark at which a read returned this record
     absent_watermark: float = math.inf  # the lowest watermark at which a read lacked this live record
     is_ambiguous: bool = False  # an unobserved write with an unknown outcome may follow this record
+    external_version: int | None = 0  # the last one; None if an unobserved write may have changed it
+    external_origin: str = "earlier_delete"  # the write that had it: last_write, earlier_put or earlier_delete
 
 
 @dataclass
@@ -70,9 +72,14 @@ def apply_operation(operation: dict, record: Record, settings: dict) -> tuple:
     conditions, action = operation.get("conditions", {}), operation["action"]
     is_live, is_deleted = record.source is not None, record.source is None and record.seq_no > 0
     external, recreate = conditions.get("version"), settings.get("allow_recreate")
-    version = record.version + 1 if external is None else external
-    allows_equal = conditions.get("version_type") == "external_gte" and (is_live or action == "delete")
-    if external is not None and record.seq_no > 0 and external < record.version + (0 if allows_equal else 1):
+    is_gte, is_last = conditions.get("version_type") == "external_gte", record.external_origin == "last_write"
+    repeats_version = is_last and external is not None and external == record.external_version
+    version = record.version if repeats_version else max(record.version + 1, external or 0)
+    if action == "delete":
+        allows_equal = is_gte or (is_live and record.external_origin == "earlier_delete")
+    else:
+        allows_equal = is_gte and is_live and is_last
+    if external is not None and external < (record.external_version or 0) + (0 if allows_equal else 1):
         return 409, None, None, None
     has_seq_no_conflict = "if_seq_no" in conditions and not (is_live and conditions["if_seq_no"] == record.seq_no)
     if action == "delete":
@@ -98,6 +105,22 @@ def apply_operation(operation: dict, record: Record, settings: dict) -> tuple:
             record.source if record.source == UNKNOWN_SOURCE else {**record.source, **operation["patch"]},
         )
     return (200, "updated", version, operation["source"]) if is_live else (201, "created", version, operation["source"])
+
+
+def set_external_version(record: Record, previous: Record, unobserved_operations: list) -> None:
+    external = record.operation.get("conditions", {}).get("version")
+    if external is not None:
+        record.external_version, record.external_origin = external, "last_write"
+    elif previous.is_ambiguous and any("version" in o.get("conditions", {}) for o in unobserved_operations):
+        record.external_version = None
+    else:
+        record.external_version, record.external_origin = previous.external_version, previous.external_origin
+        if previous.external_origin == "last_write":
+            record.external_origin = "earlier_delete" if previous.source is None else "earlier_put"
+
+
+def is_unpredictable(operation: dict, record: Record) -> bool:
+    return record.is_ambiguous or (record.external_version is None and "version" in operation.get("conditions", {}))
 
 
 def get_token(operation: dict) -> Any:
@@ -211,6 +234,7 @@ class Checker:
                 previous.is_ambiguous = any(
                     o.get("conditions", {}).get("version") == previous.version for o in candidates
                 )
+            set_external_version(record, previous, candidates)
             low, high = self.find_seq_no_range(operation)
             if not low < record.seq_no < high:
                 rule = "WR-04 write after its timeout" if "deadline" in operation else "WR-03 real-time order"
@@ -231,7 +255,7 @@ class Checker:
                 self.add_violation(
                     "WR-03 version order", operation["write"], f"{key}: {record.version} after {previous.version}"
                 )
-            if previous.is_ambiguous:
+            if is_unpredictable(operation, previous):
                 continue
             actual = (
                 (operation["status"], operation["result"]) if "result" in operation else (status, result or "saved")
@@ -250,7 +274,7 @@ class Checker:
             states = document.records[first : bisect.bisect_left(document.records, high, key=lambda r: r.seq_no)]
             actual = (operation["status"], operation.get("result"), operation.get("version"))
             if not any(
-                r.is_ambiguous
+                is_unpredictable(operation, r)
                 or (
                     apply_operation(operation, r, settings)[:3] == actual
                     and operation.get("seq_no", r.seq_no) == r.seq_no

@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.TestCluster.HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.config.Role;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
@@ -168,6 +169,8 @@ class ApiContractIT {
         sendRequest(200, "DELETE /writes/_doc/" + id + "?version=7&version_type=external", "");
         assertError(409, "PUT /writes/_doc/" + id + "?version=7&version_type=external", "{}", "version_conflict");
         assertError(410, "PUT /writes/_doc/" + id, "{}", "document_deleted_exception");
+        assertError(410, "PUT /writes/_doc/" + id, "{}", "[allow_recreate: always]");
+        assertError(410, "PUT /writes/_create/" + id, "{}", "[allow_recreate: true]");
         assertError(404, "POST /writes/_update/" + id, "{\"doc\": {}}", "document_missing_exception");
         JsonNode unknown = fetchJson(404, "DELETE /writes/_doc/unknown", "");
         assertThat(unknown.required("result").asString()).isEqualTo("not_found");
@@ -177,6 +180,37 @@ class ApiContractIT {
         sendRequest(200, "POST /writes/_refresh", "");
         sendRequest(200, "HEAD /writes/_doc/" + generatedId, "");
         sendRequest(404, "HEAD /writes/_doc/" + id, "");
+    }
+
+    @Test
+    void marksAndCountsSkippedWrites() throws IOException {
+        sendRequest(200, "PUT /skips", "{\"settings\": {\"number_of_shards\": 1, \"skip_writes_to_deleted\": true}}");
+        String upsert = "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{},\"doc_as_upsert\":true}\n";
+        String delete = "{\"delete\":{\"_id\":\"1\"}}\n";
+        double previousCount = sumSkippedWrites();
+
+        JsonNode items = fetchJson(200, "POST /skips/_bulk", upsert + upsert + delete + upsert)
+                .required("items");
+        JsonNode single = fetchJson(200, "PUT /skips/_doc/1", "{}");
+
+        assertThat(items.findValuesAsString("result")).containsExactly("created", "noop", "deleted", "noop");
+        assertThat(items.findValues("skipped")).hasSize(1);
+        assertThat(items.requiredAt("/3/update/skipped").asBoolean()).isTrue();
+        assertThat(single.required("skipped").asBoolean()).isTrue();
+        assertThat(sumSkippedWrites() - previousCount).isEqualTo(2);
+    }
+
+    private static double sumSkippedWrites() throws IOException {
+        double count = 0;
+        for (String node : cluster.getProcesses().getTopology().listNodes(region, Role.GATEWAY)) {
+            count += new String(
+                            sendRequest(200, "GET /metrics?node=" + node, "").body(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("tidemark_write_skipped_total"))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .sum();
+        }
+        return count;
     }
 
     @Test

@@ -2,8 +2,11 @@ package dev.tidemark.mapping;
 
 import dev.tidemark.core.Checksums;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.record.ExternalVersion;
+import dev.tidemark.core.record.ExternalVersionCodec;
 import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -28,6 +31,8 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +44,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code _id}: one term, the big-endian id hash followed by the id. Term order is therefore the key order of the
  *       home store, and a hash range is a term range. An id that is too long for a term is replaced by its digest.
  *   <li>{@code _seq_no}: numeric doc values.
- *   <li>{@code _source}: binary doc values with the format version, the document version, the id and the source, so
- *       that a hit costs one uncompressed read. A CRC-32C follows, because Lucene does not verify a file's checksum on
+ *   <li>{@code _source}: binary doc values with the format version, the document version, the id, the
+ *       {@linkplain ExternalVersionCodec external version} and the source, so that a hit costs one uncompressed read.
+ *       A CRC-32C follows, because Lucene does not verify a file's checksum on
  *       a random read, and these bytes go to clients and into rebuilds unparsed. The checksum is combined with the
  *       {@code _seq_no}, so that another document's value fails it too.
  * </ul>
@@ -58,7 +64,7 @@ public final class StoredDocuments {
     private @Nullable BinaryDocValues sources;
 
     /** The value of the {@code _source} field. {@code source} is valid until the next read from the segment. */
-    public record Content(String id, long version, BytesRef source) {}
+    public record Content(String id, long version, ExternalVersion externalVersion, BytesRef source) {}
 
     public StoredDocuments(LeafReader reader) {
         this.reader = reader;
@@ -69,11 +75,14 @@ public final class StoredDocuments {
         BytesRef idTerm = createIdTerm(put.id()).bytes();
         BytesRef id = new BytesRef(put.id());
         int idLength = id.length;
-        ByteBuffer stored = ByteBuffer.allocate(HEADER_BYTES + idLength + put.source().length + Integer.BYTES)
-                .put(FORMAT_VERSION)
+        BytesRef distance = encodeVersionDistance(put);
+        ByteBuffer stored = ByteBuffer.allocate(
+                        HEADER_BYTES + idLength + distance.length + put.source().length + Integer.BYTES)
+                .put(ExternalVersionCodec.addCode(FORMAT_VERSION, put.version(), put.externalVersion()))
                 .putLong(put.version())
                 .putInt(idLength)
                 .put(id.bytes, 0, idLength)
+                .put(distance.bytes, 0, distance.length)
                 .put(put.source());
         stored.putInt(computeChecksum(stored.array(), 0, stored.position(), put.seqNo()));
         List<IndexableField> document = new ArrayList<>(16);
@@ -81,6 +90,17 @@ public final class StoredDocuments {
         document.add(new NumericDocValuesField(SEQ_NO_FIELD, put.seqNo()));
         document.add(new BinaryDocValuesField(SOURCE_FIELD, new BytesRef(stored.array())));
         return document;
+    }
+
+    private static BytesRef encodeVersionDistance(Put put) {
+        byte[] bytes = new byte[ExternalVersionCodec.MAX_DISTANCE_BYTES];
+        ByteArrayDataOutput output = new ByteArrayDataOutput(bytes);
+        try {
+            ExternalVersionCodec.writeDistance(output, put.version(), put.externalVersion());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new BytesRef(bytes, 0, output.getPosition());
     }
 
     public static Term createIdTerm(String id) {
@@ -172,7 +192,13 @@ public final class StoredDocuments {
     public Put readPut(int docId, long indexId) throws IOException {
         long seqNo = readSeqNo(docId);
         Content content = readContent(docId, seqNo);
-        return new Put(seqNo, indexId, content.id(), content.version(), BytesRef.deepCopyOf(content.source()).bytes);
+        return new Put(
+                seqNo,
+                indexId,
+                content.id(),
+                content.version(),
+                content.externalVersion(),
+                BytesRef.deepCopyOf(content.source()).bytes);
     }
 
     /** Reads documents in any order. {@code seqNo} is the document's. */
@@ -191,18 +217,25 @@ public final class StoredDocuments {
         if (contentLength < HEADER_BYTES
                 || stored.getInt(value.offset + contentLength)
                         != computeChecksum(value.bytes, value.offset, contentLength, seqNo)
-                || stored.get() != FORMAT_VERSION) {
+                || ExternalVersionCodec.removeCode(stored.get(value.offset)) != FORMAT_VERSION) {
             throw new CorruptIndexException(
                     "document " + docId + " has no valid " + SOURCE_FIELD + " of format version " + FORMAT_VERSION,
                     reader.toString());
         }
+        byte header = stored.get();
         long version = stored.getLong();
         int idLength = stored.getInt();
 
         String id = new String(value.bytes, stored.position(), idLength, StandardCharsets.UTF_8);
-        int sourceOffset = HEADER_BYTES + idLength;
+        int endOffset = value.offset + contentLength;
+        int distanceOffset = stored.position() + idLength;
+        ByteArrayDataInput input = new ByteArrayDataInput(value.bytes, distanceOffset, endOffset - distanceOffset);
+        ExternalVersion externalVersion = ExternalVersionCodec.readExternalVersion(input, header, version);
         return new Content(
-                id, version, new BytesRef(value.bytes, value.offset + sourceOffset, contentLength - sourceOffset));
+                id,
+                version,
+                externalVersion,
+                new BytesRef(value.bytes, input.getPosition(), endOffset - input.getPosition()));
     }
 
     private static int computeChecksum(byte[] bytes, int offset, int length, long seqNo) {

@@ -12,7 +12,11 @@ import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
-/** Encodes a list of records, in any order, as one format byte followed by the plain or compressed records. */
+/**
+ * Encodes a list of records, in any order, as one format byte followed by the plain or compressed records. A record's
+ * header byte has its kind in bits 0 to 2, and the code of {@link ExternalVersionCodec}. Bits 6 and 7 are free to mark
+ * further optional fields.
+ */
 public final class RecordCodec {
     private static final byte PLAIN_V1 = 1;
     private static final int EXPECTED_HEADER_BYTES = 48;
@@ -81,10 +85,12 @@ public final class RecordCodec {
     private static void writeRecord(DataOutput output, LogRecord record) throws IOException {
         switch (record) {
             case DocumentRecord document -> {
-                output.writeByte(document instanceof DocumentRecord.Put ? PUT : DELETE);
+                byte kind = document instanceof DocumentRecord.Put ? PUT : DELETE;
+                output.writeByte(ExternalVersionCodec.addCode(kind, document.version(), document.externalVersion()));
                 output.writeVLong(document.indexId());
                 output.writeString(document.id());
                 output.writeVLong(document.version());
+                ExternalVersionCodec.writeDistance(output, document.version(), document.externalVersion());
                 if (document instanceof DocumentRecord.Put put) {
                     writeBytes(output, put.source());
                 }
@@ -102,12 +108,18 @@ public final class RecordCodec {
     }
 
     private static LogRecord readRecord(ByteArrayDataInput input, long seqNo) throws IOException {
-        byte kind = input.readByte();
+        byte header = input.readByte();
+        byte kind = ExternalVersionCodec.removeCode(header);
         return switch (kind) {
-            case PUT ->
-                new DocumentRecord.Put(
-                        seqNo, input.readVLong(), input.readString(), input.readVLong(), readBytes(input));
-            case DELETE -> new DocumentRecord.Delete(seqNo, input.readVLong(), input.readString(), input.readVLong());
+            case PUT, DELETE -> {
+                long indexId = input.readVLong();
+                String id = input.readString();
+                long version = input.readVLong();
+                ExternalVersion externalVersion = ExternalVersionCodec.readExternalVersion(input, header, version);
+                yield kind == PUT
+                        ? new DocumentRecord.Put(seqNo, indexId, id, version, externalVersion, readBytes(input))
+                        : new DocumentRecord.Delete(seqNo, indexId, id, version, externalVersion);
+            }
             case TICK -> new Tick(seqNo, input.readVLong(), input.readVLong());
             case CATALOG -> new CatalogRecord(Json.BINARY_MAPPER.readValue(readBytes(input), Catalog.class));
             default -> throw new IllegalArgumentException("unknown record kind [" + kind + "] at seqNo " + seqNo);

@@ -27,6 +27,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.ObjectMapper;
 
 class RecordCodecTest {
     @Provide
@@ -34,10 +35,19 @@ class RecordCodecTest {
         Arbitrary<Long> numbers = Arbitraries.longs().greaterOrEqual(0);
         Arbitrary<String> ids = Arbitraries.strings().ofMaxLength(20);
         Arbitrary<byte[]> sources = Arbitraries.bytes().array(byte[].class);
+        Arbitrary<ExternalVersion> externalVersions = Combinators.combine(
+                        numbers, Arbitraries.of(ExternalVersion.Origin.class))
+                .as(ExternalVersion::new);
         return Arbitraries.<LogRecord>oneOf(
                         Combinators.combine(numbers, numbers, ids, numbers, sources)
                                 .as(DocumentRecord.Put::new),
                         Combinators.combine(numbers, numbers, ids, numbers).as(DocumentRecord.Delete::new),
+                        Combinators.combine(ids, numbers, externalVersions, sources)
+                                .as((id, version, external, source) -> new DocumentRecord.Put(
+                                        1, 1, id, Math.max(version, external.value()), external, source)),
+                        Combinators.combine(ids, numbers, externalVersions)
+                                .as((id, version, external) -> new DocumentRecord.Delete(
+                                        1, 1, id, Math.max(version, external.value()), external)),
                         Combinators.combine(numbers, numbers, numbers).as(Tick::new))
                 .list()
                 .ofMaxSize(20);
@@ -48,6 +58,33 @@ class RecordCodecTest {
         assertThat(RecordCodec.decodeRecords(RecordCodec.encodeRecords(records, compressed)))
                 .usingRecursiveComparison()
                 .isEqualTo(records);
+    }
+
+    @Test
+    void addsBytesOnlyForAnIdWithVersionedAndUnversionedWrites() {
+        assertThat(encodeDelete(ExternalVersion.ofLastWrite(12))).containsExactly(1, 2, 2, 3, 1, 'a', 12);
+        assertThat(encodeDelete(ExternalVersion.NONE)).containsExactly(1, 2, 0x0a, 3, 1, 'a', 12);
+        assertThat(encodeDelete(ExternalVersion.parseText("10:last_write")))
+                .containsExactly(1, 2, 0x12, 3, 1, 'a', 12, 2);
+        assertThat(encodeDelete(ExternalVersion.parseText("10:earlier_put")))
+                .containsExactly(1, 2, 0x1a, 3, 1, 'a', 12, 2);
+        assertThat(encodeDelete(ExternalVersion.parseText("10:earlier_delete")))
+                .containsExactly(1, 2, 0x22, 3, 1, 'a', 12, 2);
+    }
+
+    private static byte[] encodeDelete(ExternalVersion externalVersion) {
+        return RecordCodec.encodeRecords(List.of(new DocumentRecord.Delete(1, 3, "a", 12, externalVersion)), false);
+    }
+
+    @Test
+    void takesTheVersionForAMissingExternalVersion() {
+        Map<String, Object> components = Map.of("seqNo", 1, "indexId", 3, "id", "a", "version", 12);
+
+        for (ObjectMapper mapper : List.of(Json.MAPPER, Json.BINARY_MAPPER)) {
+            assertThat(mapper.readValue(mapper.writeValueAsBytes(components), DocumentRecord.Delete.class)
+                            .externalVersion())
+                    .isEqualTo(ExternalVersion.ofLastWrite(12));
+        }
     }
 
     /** Text with a share of arbitrary bytes. */

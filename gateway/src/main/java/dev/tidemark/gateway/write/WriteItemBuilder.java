@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteCondition.VersionType;
@@ -45,6 +46,7 @@ final class WriteItemBuilder {
     private @Nullable Long ifPrimaryTerm;
     private @Nullable Long ifMaxSeqNo;
     private boolean allowRecreate;
+    private @Nullable ExternalVersion exportedExternalVersion;
     private @Nullable ApiError error;
 
     WriteItemBuilder(WriteOperation.Type type, @Nullable String indexName, @Nullable String id) {
@@ -71,6 +73,8 @@ final class WriteItemBuilder {
                 case "version" -> version = RestRequest.parseValue(name, value, Long::valueOf);
                 case "version_type" ->
                     versionType = RestRequest.parseValue(name, value, WriteItemBuilder::parseVersionType);
+                case ExternalVersion.FIELD_NAME ->
+                    exportedExternalVersion = RestRequest.parseValue(name, value, ExternalVersion::parseText);
                 case "if_seq_no" -> ifSeqNo = RestRequest.parseValue(name, value, Long::valueOf);
                 case "if_primary_term" -> ifPrimaryTerm = RestRequest.parseValue(name, value, Long::valueOf);
                 case "if_max_seq_no" -> ifMaxSeqNo = RestRequest.parseValue(name, value, Long::valueOf);
@@ -121,7 +125,8 @@ final class WriteItemBuilder {
                 || ifSeqNo != null
                 || ifPrimaryTerm != null
                 || ifMaxSeqNo != null
-                || allowRecreate;
+                || allowRecreate
+                || exportedExternalVersion != null;
         try {
             checkIndexName();
             if (id == null
@@ -136,7 +141,14 @@ final class WriteItemBuilder {
             failItem(e);
         }
         WriteCondition condition = conditional
-                ? new WriteCondition(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo, allowRecreate)
+                ? new WriteCondition(
+                        versionType,
+                        version,
+                        ifSeqNo,
+                        ifPrimaryTerm,
+                        ifMaxSeqNo,
+                        allowRecreate,
+                        exportedExternalVersion)
                 : null;
         return new WriteItem(type, indexName == null ? "" : indexName, id, condition, bodyStart, bodyEnd, error);
     }

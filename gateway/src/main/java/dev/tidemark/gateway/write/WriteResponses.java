@@ -103,10 +103,15 @@ final class WriteResponses {
             return;
         }
         json.writeNumberProperty("_version", result.version()).writeStringProperty("result", getResultName(result));
+        boolean skipped = result.outcome() == WriteResult.Outcome.SKIPPED;
+        if (skipped) {
+            json.writeBooleanProperty("skipped", true);
+        }
         if (forcedRefresh) {
             json.writeBooleanProperty("forced_refresh", true);
         }
-        json.writeName("_shards").writeRawValue(result.outcome() == WriteResult.Outcome.NOOP ? NO_SHARD : ONE_SHARD);
+        json.writeName("_shards")
+                .writeRawValue(skipped || result.outcome() == WriteResult.Outcome.NOOP ? NO_SHARD : ONE_SHARD);
         json.writeNumberProperty("_seq_no", result.seqNo()).writeNumberProperty("_primary_term", 1);
     }
 
@@ -125,7 +130,7 @@ final class WriteResponses {
             case UPDATED -> "updated";
             case DELETED -> "deleted";
             case NOT_FOUND -> "not_found";
-            case NOOP -> "noop";
+            case NOOP, SKIPPED -> "noop";
             case FAILED -> throw new IllegalStateException("a failed result has no error");
         };
     }

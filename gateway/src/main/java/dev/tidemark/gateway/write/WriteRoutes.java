@@ -23,6 +23,7 @@ import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteSender;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class WriteRoutes {
     private final Executor workers;
     private final WriteItemBuilder.Limits limits;
     private final Duration defaultTimeout;
+    private final Counter skippedWriteCounter;
 
     public WriteRoutes(
             RoleContext context, HomeClient home, ReadOperations reads, RegionWaiter waiter, Executor workers) {
@@ -63,6 +65,7 @@ public final class WriteRoutes {
         this.protocol = new ReadProtocol(context.settings());
         this.settings = context.settings();
         this.workers = workers;
+        this.skippedWriteCounter = context.metrics().counter("tidemark.write.skipped");
     }
 
     public List<Route> listRoutes() {
@@ -113,7 +116,7 @@ public final class WriteRoutes {
         }
         return forwarder
                 .sendOperation(item.toOperation(request.getBody()), writeOptions)
-                .thenCompose(result -> awaitRefresh(request, writeOptions, List.of(item), List.of(result)))
+                .thenCompose(result -> finishWrites(request, writeOptions, List.of(item), List.of(result)))
                 .thenApply(results ->
                         WriteResponses.formatSingleResult(item, results.getFirst(), writeOptions.forcesRefresh()));
     }
@@ -140,7 +143,7 @@ public final class WriteRoutes {
         }
         return new BulkExecution(request, items, forwarder, workers, writeOptions)
                 .sendRemainingItems()
-                .thenCompose(results -> awaitRefresh(request, writeOptions, items, results))
+                .thenCompose(results -> finishWrites(request, writeOptions, items, results))
                 .thenApplyAsync(
                         results -> WriteResponses.formatBulkResults(
                                 items,
@@ -166,6 +169,16 @@ public final class WriteRoutes {
                                         options.timeout()))
                                 .handle((_, failure) -> failure != null))
                 .thenApply(timedOut -> operation.formatResult((loop.getNanoTime() - startNanos) / 1_000_000, timedOut));
+    }
+
+    private CompletableFuture<List<WriteResult>> finishWrites(
+            RestRequest request, WriteOptions writeOptions, List<WriteItem> items, List<WriteResult> results) {
+        for (WriteResult result : results) {
+            if (result.outcome() == WriteResult.Outcome.SKIPPED) {
+                skippedWriteCounter.increment();
+            }
+        }
+        return awaitRefresh(request, writeOptions, items, results);
     }
 
     /** A write that is saved but not searchable in time gets 504: success would break the promise of a refresh. */

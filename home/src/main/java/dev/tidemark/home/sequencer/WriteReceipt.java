@@ -19,8 +19,14 @@ import org.apache.lucene.util.UnicodeUtil;
  */
 public record WriteReceipt(UUID requestId, int firstIndex, byte[] encodedResults) {
     /** The index of an outcome is its code in the log. */
-    private static final List<Outcome> OUTCOMES =
-            List.of(Outcome.CREATED, Outcome.UPDATED, Outcome.DELETED, Outcome.NOT_FOUND, Outcome.NOOP, Outcome.FAILED);
+    private static final List<Outcome> OUTCOMES = List.of(
+            Outcome.CREATED,
+            Outcome.UPDATED,
+            Outcome.DELETED,
+            Outcome.NOT_FOUND,
+            Outcome.NOOP,
+            Outcome.FAILED,
+            Outcome.SKIPPED);
 
     /** The results that one open Raft entry has collected for one request. */
     record Builder(UUID requestId, int firstIndex, List<WriteResult> results) {

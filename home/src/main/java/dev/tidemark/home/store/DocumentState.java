@@ -1,6 +1,7 @@
 package dev.tidemark.home.store;
 
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,10 @@ public record DocumentState(
         Kind kind,
         long seqNo,
         long version,
+        ExternalVersion externalVersion,
         byte @Nullable [] source,
         @Nullable SourceDelta delta) {
-    public static final DocumentState ABSENT = new DocumentState(Kind.ABSENT, 0, 0, null, null);
+    public static final DocumentState ABSENT = new DocumentState(Kind.ABSENT, 0, 0, ExternalVersion.NONE, null, null);
 
     /** Whether the id has never been written, holds a document, or holds a tombstone. */
     public enum Kind {
@@ -26,8 +28,9 @@ public record DocumentState(
 
     public static DocumentState ofRecord(DocumentRecord record) {
         return record instanceof DocumentRecord.Put put
-                ? new DocumentState(Kind.LIVE, put.seqNo(), put.version(), put.source(), null)
-                : new DocumentState(Kind.DELETED, record.seqNo(), record.version(), null, null);
+                ? new DocumentState(Kind.LIVE, put.seqNo(), put.version(), put.externalVersion(), put.source(), null)
+                : new DocumentState(
+                        Kind.DELETED, record.seqNo(), record.version(), record.externalVersion(), null, null);
     }
 
     public int getSourceLength() {

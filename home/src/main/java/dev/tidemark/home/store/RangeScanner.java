@@ -60,10 +60,16 @@ final class RangeScanner implements AutoCloseable {
             if (live) {
                 byte[] source = readSource(key, document);
                 remainingBytes -= source.length;
-                records.add(
-                        new DocumentRecord.Put(document.seqNo(), request.indexId(), id, document.version(), source));
+                records.add(new DocumentRecord.Put(
+                        document.seqNo(),
+                        request.indexId(),
+                        id,
+                        document.version(),
+                        document.externalVersion(),
+                        source));
             } else {
-                records.add(new DocumentRecord.Delete(document.seqNo(), request.indexId(), id, document.version()));
+                records.add(new DocumentRecord.Delete(
+                        document.seqNo(), request.indexId(), id, document.version(), document.externalVersion()));
             }
         }
         // An iterator also becomes invalid on an error, which must not pass for the end of the range.

@@ -1,13 +1,15 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentState.Kind;
 import dev.tidemark.home.store.SourceDelta;
+import dev.tidemark.home.write.VersionRules.Accepted;
 import dev.tidemark.mapping.DeletedIdPolicy;
 import dev.tidemark.protocol.home.WriteCondition;
-import dev.tidemark.protocol.home.WriteCondition.VersionType;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteResult.Outcome;
@@ -24,6 +26,7 @@ public final class ParsedWrite {
     private static final long PRIMARY_TERM = 1;
 
     private final WriteOperation operation;
+    private final WriteSchema schema;
     private final IndexRules index;
     private final DocumentKey key;
     private final WriteCondition condition;
@@ -33,6 +36,7 @@ public final class ParsedWrite {
 
     private ParsedWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {
         this.operation = operation;
+        this.schema = schema;
         WriteParameters.checkId(operation.id(), schema.getMaxIdBytes());
         update = operation.type() == WriteOperation.Type.UPDATE ? UpdateBody.parseBody(operation.body()) : null;
         WriteCondition requestCondition = Objects.requireNonNullElse(operation.condition(), WriteCondition.NONE);
@@ -76,10 +80,10 @@ public final class ParsedWrite {
                 return new Resolution.Unchanged(
                         new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
             }
-            if (operation.type() == WriteOperation.Type.DELETE) {
+            if (isDelete()) {
                 checkSeqNo(current);
                 Outcome outcome = current.kind() == Kind.LIVE ? Outcome.DELETED : Outcome.NOT_FOUND;
-                return new Resolution.Changed(key, outcome, computeVersion(current), null, null, IndexingCost.ZERO);
+                return createChange(outcome, computeVersions(current), null, null, IndexingCost.ZERO);
             }
             if (update != null) {
                 return resolveUpdate(update, current);
@@ -111,12 +115,12 @@ public final class ParsedWrite {
     }
 
     private Resolution resolvePut(DocumentState current) {
-        long version = computeVersion(current);
+        Accepted versions = computeVersions(current);
         DeletedIdPolicy policy = index.getDeletedIdPolicy();
-        boolean explicit = operation.type() == WriteOperation.Type.CREATE || condition.version() != null;
+
         if (current.kind() == Kind.DELETED
                 && !condition.allowRecreate()
-                && !(explicit ? policy.explicitRecreate() : policy.implicitRecreate())) {
+                && !(isExplicitRecreation() ? policy.explicitRecreate() : policy.implicitRecreate())) {
             return resolveFinalDelete(current);
         }
         if (current.kind() == Kind.LIVE && operation.type() == WriteOperation.Type.CREATE) {
@@ -124,7 +128,7 @@ public final class ParsedWrite {
         }
         checkSeqNo(current);
         Outcome outcome = current.kind() == Kind.LIVE ? Outcome.UPDATED : Outcome.CREATED;
-        return new Resolution.Changed(key, outcome, version, operation.body(), null, bodyCost);
+        return createChange(outcome, versions, operation.body(), null, bodyCost);
     }
 
     private Resolution resolveUpdate(UpdateBody body, DocumentState current) {
@@ -139,7 +143,7 @@ public final class ParsedWrite {
                 return resolveFinalDelete(current);
             }
             IndexingCost cost = index.validateSource(key.id(), body.upsert(), checks);
-            return new Resolution.Changed(key, Outcome.CREATED, computeVersion(current), body.upsert(), null, cost);
+            return createChange(Outcome.CREATED, computeVersions(current), body.upsert(), null, cost);
         }
         checkSeqNo(current);
         SourceMerger.Merged merged = SourceMerger.mergeSource(Objects.requireNonNull(current.source()), body.patch());
@@ -147,41 +151,47 @@ public final class ParsedWrite {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
         IndexingCost cost = index.validateMerged(key.id(), merged, body.patch(), current, checks);
-        return new Resolution.Changed(
-                key,
+        return createChange(
                 Outcome.UPDATED,
-                computeVersion(current),
+                computeVersions(current),
                 merged.source(),
                 SourceDelta.findDelta(current, merged.source()),
                 cost);
     }
 
-    /** Returns the version after this write, or throws the conflict of an external version. */
-    private long computeVersion(DocumentState current) {
-        Long externalVersion = condition.version();
-        if (externalVersion == null) {
-            if (current.version() == Long.MAX_VALUE) {
-                throw createConflict("current version [" + current.version() + "] cannot be incremented");
-            }
-            return current.version() + 1;
-        }
-        // A put at a tombstone's own version would resurrect the document, so external_gte does not permit it.
-        boolean equalAllowed = condition.versionType() == VersionType.EXTERNAL_GTE
-                && (current.kind() == Kind.LIVE || operation.type() == WriteOperation.Type.DELETE);
-        boolean newer = equalAllowed ? externalVersion >= current.version() : externalVersion > current.version();
-        if (current.kind() != Kind.ABSENT && !newer) {
-            throw createConflict("current version [" + current.version() + "] is higher "
-                    + (equalAllowed ? "than" : "or equal to") + " the one provided [" + externalVersion + "]");
-        }
-        return externalVersion;
+    private boolean isDelete() {
+        return operation.type() == WriteOperation.Type.DELETE;
+    }
+
+    private boolean isExplicitRecreation() {
+        return operation.type() == WriteOperation.Type.CREATE || condition.version() != null;
+    }
+
+    /** Returns the versions after this write, or throws its conflict. */
+    private Accepted computeVersions(DocumentState current) {
+        return switch (VersionRules.decideVersions(current, isDelete(), condition)) {
+            case Accepted accepted -> accepted;
+            case VersionRules.Conflict(String reason) -> throw createConflict(reason);
+        };
+    }
+
+    private Resolution createChange(
+            Outcome outcome,
+            Accepted versions,
+            byte @Nullable [] source,
+            @Nullable SourceDelta delta,
+            IndexingCost cost) {
+        // A node of release 0.3.0 can decode no other external version than the implied one.
+        ExternalVersion externalVersion = schema.supports(ClusterVersion.V0_4)
+                ? versions.externalVersion()
+                : ExternalVersion.ofLastWrite(versions.version());
+        return new Resolution.Changed(key, outcome, versions.version(), externalVersion, source, delta, cost);
     }
 
     /** A write with {@code if_max_seq_no} must not conflict with an earlier transmission of itself. */
     private boolean isAlreadyApplied(DocumentState current) {
-        Long version = condition.version();
-        return operation.type() == WriteOperation.Type.DELETE
-                ? current.kind() == Kind.DELETED && (version == null || version <= current.version())
-                : version != null && version == current.version() && Arrays.equals(current.source(), operation.body());
+        return VersionRules.hasVersionsOfWrite(current, isDelete(), condition)
+                && (isDelete() ? current.kind() == Kind.DELETED : Arrays.equals(current.source(), operation.body()));
     }
 
     private void checkSeqNo(DocumentState current) {
@@ -215,15 +225,17 @@ public final class ParsedWrite {
 
     private Resolution resolveFinalDelete(DocumentState tombstone) {
         if (skipsDeletedId()) {
-            return new Resolution.Unchanged(
-                    new WriteResult(Outcome.NOOP, tombstone.version(), tombstone.seqNo(), null));
+            Outcome outcome = schema.supports(ClusterVersion.V0_4) ? Outcome.SKIPPED : Outcome.NOOP;
+            return new Resolution.Unchanged(new WriteResult(outcome, tombstone.version(), tombstone.seqNo(), null));
         }
         throw new ApiException(
                 410,
                 "document_deleted_exception",
                 "[" + key.id() + "]: the document was deleted at version [" + tombstone.version() + "]; "
-                        + (index.getDeletedIdPolicy().explicitRecreate()
-                                ? "only a create or a higher external version starts the id again, unless [allow_recreate] is [always]"
-                                : "a delete is final unless the index has the setting [allow_recreate]"));
+                        + (isExplicitRecreation()
+                                ? "a create or a higher external version starts the id again only with the index setting [allow_recreate: true]"
+                                : "an unversioned index operation or an upsert starts the id again only with the index setting"
+                                        + " [allow_recreate: always], which an ordered feed needs if it relists ids or sends an"
+                                        + " edit as a delete and a write"));
     }
 }

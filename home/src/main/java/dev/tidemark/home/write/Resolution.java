@@ -3,6 +3,7 @@ package dev.tidemark.home.write;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.SourceDelta;
@@ -20,19 +21,20 @@ public sealed interface Resolution {
             DocumentKey key,
             Outcome outcome,
             long version,
+            ExternalVersion externalVersion,
             byte @Nullable [] source,
             @Nullable SourceDelta delta,
             IndexingCost cost)
             implements Resolution {
         public DocumentRecord createRecord(long seqNo) {
             return source == null
-                    ? new DocumentRecord.Delete(seqNo, key.indexId(), key.id(), version)
-                    : new DocumentRecord.Put(seqNo, key.indexId(), key.id(), version, source);
+                    ? new DocumentRecord.Delete(seqNo, key.indexId(), key.id(), version, externalVersion)
+                    : new DocumentRecord.Put(seqNo, key.indexId(), key.id(), version, externalVersion, source);
         }
 
         public DocumentState createState(long seqNo) {
             DocumentState.Kind kind = source == null ? DocumentState.Kind.DELETED : DocumentState.Kind.LIVE;
-            return new DocumentState(kind, seqNo, version, source, delta);
+            return new DocumentState(kind, seqNo, version, externalVersion, source, delta);
         }
     }
 

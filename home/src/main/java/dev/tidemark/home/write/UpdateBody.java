@@ -68,7 +68,8 @@ record UpdateBody(
                 ifSeqNo,
                 ifPrimaryTerm,
                 condition.ifMaxSeqNo(),
-                condition.allowRecreate());
+                condition.allowRecreate(),
+                condition.exportedExternalVersion());
     }
 
     private static long parseLong(Member member) {

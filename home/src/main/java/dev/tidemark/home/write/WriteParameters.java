@@ -1,6 +1,7 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteCondition.VersionType;
 import dev.tidemark.protocol.home.WriteOperation;
@@ -33,6 +34,15 @@ final class WriteParameters {
                             && ifSeqNo == null
                             && (type == WriteOperation.Type.INDEX || type == WriteOperation.Type.DELETE),
                     "if_max_seq_no must be non-negative, and needs an index or delete operation without if_seq_no");
+        }
+        ExternalVersion exported = condition.exportedExternalVersion();
+        if (exported != null) {
+            checkParameter(
+                    condition.versionType() == VersionType.EXTERNAL_GTE
+                            && version != null
+                            && exported.value() >= 0
+                            && exported.value() <= version,
+                    "_external_version must be between 0 and version, and needs the version_type external_gte");
         }
         if (external) {
             checkParameter(

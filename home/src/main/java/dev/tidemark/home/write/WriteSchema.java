@@ -1,6 +1,7 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import java.util.Map;
@@ -29,6 +30,10 @@ public final class WriteSchema {
     /** Throws status 404 for an unknown index. */
     public long getIndexId(String indexName) {
         return getIndexRules(indexName).getIndexId();
+    }
+
+    boolean supports(ClusterVersion version) {
+        return catalog.supports(version);
     }
 
     int getMaxIdBytes() {

@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.TestTopology;
 import dev.tidemark.home.catalog.CatalogEditor;
@@ -59,7 +60,7 @@ class ShadowLeaderTest {
         public DocumentState readDocument(DocumentKey key, boolean withSource) {
             return key.id().equals("new")
                     ? DocumentState.ABSENT
-                    : new DocumentState(DocumentState.Kind.LIVE, 1000, 9, SOURCE, null);
+                    : new DocumentState(DocumentState.Kind.LIVE, 1000, 9, ExternalVersion.NONE, SOURCE, null);
         }
     }
 }

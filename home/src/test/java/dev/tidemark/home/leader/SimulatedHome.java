@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -113,6 +114,12 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     private long writeRequestCount;
 
     SimulatedHome(long seed, Map<String, String> settings) {
+        this(seed, settings, ClusterVersion.LATEST);
+    }
+
+    SimulatedHome(long seed, Map<String, String> settings, ClusterVersion clusterVersion) {
+        applied = new AppliedState(
+                applied.position(), 0, applied.tick(), applied.catalog().withClusterVersion(clusterVersion));
         simulation = new Simulation(seed);
         SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
         context = network.startRole("us-1", Role.LOG, new Settings(settings));
@@ -351,7 +358,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         DocumentState state = documents.getOrDefault(key, DocumentState.ABSENT);
         return withSource
                 ? state
-                : new DocumentState(state.kind(), state.seqNo(), state.version(), null, state.delta());
+                : new DocumentState(
+                        state.kind(), state.seqNo(), state.version(), state.externalVersion(), null, state.delta());
     }
 
     @Override

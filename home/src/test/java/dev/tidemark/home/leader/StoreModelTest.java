@@ -15,6 +15,8 @@ import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.RangeScan;
+import dev.tidemark.protocol.home.WriteCondition;
+import dev.tidemark.protocol.home.WriteCondition.VersionType;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
@@ -52,13 +54,20 @@ class StoreModelTest {
     private static final Pattern WRITE_NUMBER = Pattern.compile("#(\\d+)#");
 
     /** Every value of {@code fields} contains the write's position in {@link #writes}. */
-    private record Write(WriteOperation.Type type, String id, Map<String, String> fields) {}
+    private record Write(
+            WriteOperation.Type type,
+            String id,
+            Map<String, String> fields,
+            @Nullable WriteCondition condition) {}
 
     private record Sent(int firstNumber, int count, CompletableFuture<WriteResponse> response) {}
 
     /** A tombstone has null {@code fields}. */
     private record Document(
-            long seqNo, long version, @Nullable Map<String, String> fields) {}
+            long seqNo,
+            long version,
+            long externalVersion,
+            @Nullable Map<String, String> fields) {}
 
     private final List<Write> writes = new ArrayList<>();
     private final List<Sent> requests = new ArrayList<>();
@@ -142,7 +151,8 @@ class StoreModelTest {
             String body = write.type() == WriteOperation.Type.UPDATE
                     ? "{'doc':" + json + "}"
                     : write.type() == WriteOperation.Type.DELETE ? "" : json;
-            operations.add(new WriteOperation(write.type(), INDEX_NAME, write.id(), encodeJson(body), null));
+            operations.add(
+                    new WriteOperation(write.type(), INDEX_NAME, write.id(), encodeJson(body), write.condition()));
         }
         requests.add(new Sent(firstNumber, operations.size(), home.send(new WriteRequest(operations))));
     }
@@ -170,7 +180,13 @@ class StoreModelTest {
                 fields.put("f" + field, createValue(random, field == largeField ? wordCount : random.nextInt(8)));
             }
         }
-        return new Write(type, id, fields);
+        // The external versions rise more slowly than the _version of a frequently written id.
+        boolean versioned = type == WriteOperation.Type.INDEX && writes.size() % 2 == 0;
+        return new Write(
+                type,
+                id,
+                fields,
+                versioned ? new WriteCondition(VersionType.EXTERNAL, 1L + writes.size() / 100, null, null) : null);
     }
 
     /** Few distinct words make equal prefixes and suffixes frequent. */
@@ -186,8 +202,9 @@ class StoreModelTest {
         if (!(logRecord instanceof DocumentRecord record)) {
             return;
         }
-        Document previous = model.getOrDefault(record.id(), new Document(0, 0, null));
+        Document previous = model.getOrDefault(record.id(), new Document(0, 0, 0, null));
         Map<String, String> fields = null;
+        long externalVersion = previous.externalVersion();
         if (record instanceof DocumentRecord.Put put) {
             int number = WRITE_NUMBER
                     .matcher(new String(put.source(), UTF_8))
@@ -204,8 +221,15 @@ class StoreModelTest {
             fields = new LinkedHashMap<>(
                     write.type() == WriteOperation.Type.UPDATE ? Objects.requireNonNull(previous.fields()) : Map.of());
             fields.putAll(write.fields());
+            if (write.condition() != null) {
+                assertThat(write.condition().version()).isGreaterThan(externalVersion);
+                externalVersion = write.condition().version();
+            }
         }
-        model.put(record.id(), new Document(record.seqNo(), previous.version() + 1, fields));
+        model.put(
+                record.id(),
+                new Document(
+                        record.seqNo(), Math.max(externalVersion, previous.version() + 1), externalVersion, fields));
         recordsBySeqNo.put(record.seqNo(), record);
         checkRecord(record);
     }
@@ -241,8 +265,10 @@ class StoreModelTest {
             byte[] source = state.source();
             checkRecord(
                     source == null
-                            ? new DocumentRecord.Delete(state.seqNo(), indexId, id, state.version())
-                            : new DocumentRecord.Put(state.seqNo(), indexId, id, state.version(), source));
+                            ? new DocumentRecord.Delete(
+                                    state.seqNo(), indexId, id, state.version(), state.externalVersion())
+                            : new DocumentRecord.Put(
+                                    state.seqNo(), indexId, id, state.version(), state.externalVersion(), source));
             deltaCount += state.delta() == null ? 0 : 1;
         }
         assertThat(deltaCount).isGreaterThan(100);
@@ -269,6 +295,7 @@ class StoreModelTest {
         Document expected = Objects.requireNonNull(model.get(record.id()));
         assertThat(record.seqNo()).isEqualTo(expected.seqNo());
         assertThat(record.version()).isEqualTo(expected.version());
+        assertThat(record.externalVersion().value()).isEqualTo(expected.externalVersion());
         assertThat(record instanceof DocumentRecord.Put put ? new String(put.source(), UTF_8) : null)
                 .isEqualTo(expected.fields() == null ? null : formatSource(expected.fields()));
     }

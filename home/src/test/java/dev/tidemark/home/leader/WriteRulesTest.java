@@ -8,7 +8,10 @@ import static dev.tidemark.home.leader.Writes.withCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
+import dev.tidemark.core.record.ExternalVersion.Origin;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.protocol.home.UpdateIndexSettingsRequest;
 import dev.tidemark.protocol.home.WriteCondition;
@@ -36,7 +39,7 @@ class WriteRulesTest {
     }
 
     /** A document of the reference model; a tombstone has no source. */
-    private record Document(long version, long seqNo, ObjectNode source) {}
+    private record Document(long version, ExternalVersion externalVersion, long seqNo, ObjectNode source) {}
 
     /** What the reference model expects; {@code version} is 0 if the write emits no record. */
     private record Expected(int status, long version, ObjectNode source) {
@@ -45,9 +48,14 @@ class WriteRulesTest {
         }
     }
 
-    @Property(tries = 90)
-    void matchesReferenceModel(@ForAll long seed, @ForAll AllowRecreate allowRecreate, @ForAll boolean skipWrites) {
-        SimulatedHome home = new SimulatedHome(seed, Map.of());
+    @Property(tries = 180)
+    void matchesReferenceModel(
+            @ForAll long seed,
+            @ForAll AllowRecreate allowRecreate,
+            @ForAll boolean skipWrites,
+            @ForAll ClusterVersion clusterVersion) {
+        SimulatedHome home = new SimulatedHome(seed, Map.of(), clusterVersion);
+        boolean upgraded = clusterVersion != ClusterVersion.V0_3;
         String settings =
                 "{\"allow_recreate\":\"" + allowRecreate + "\",\"skip_writes_to_deleted\":" + skipWrites + "}";
         if (seed % 2 == 0) {
@@ -75,7 +83,8 @@ class WriteRulesTest {
                 boolean refusedAsDeleted = expected.version() == 0
                         && model.containsKey(operation.id())
                         && List.of(404, 410).contains(expected.status());
-                if (skipWrites && refusedAsDeleted && !conditional) {
+                boolean skipped = skipWrites && refusedAsDeleted && !conditional;
+                if (skipped) {
                     expected = Expected.ofUnsaved(200);
                 }
                 assertThat(result.getHttpStatus())
@@ -83,13 +92,21 @@ class WriteRulesTest {
                         .isEqualTo(expected.status());
                 if (expected.version() > 0) {
                     assertThat(result.version()).isEqualTo(expected.version());
-                    model.put(operation.id(), new Document(expected.version(), result.seqNo(), expected.source()));
+                    ExternalVersion externalVersion = upgraded
+                            ? predictExternalVersion(operation, model.get(operation.id()))
+                            : ExternalVersion.ofLastWrite(expected.version());
+                    model.put(
+                            operation.id(),
+                            new Document(expected.version(), externalVersion, result.seqNo(), expected.source()));
                     expectedRecords.put(result.seqNo(), model.get(operation.id()));
                 } else if (expected.status() == 200) {
                     Document unchanged = model.get(operation.id());
                     assertThat(result)
                             .isEqualTo(new WriteResult(
-                                    WriteResult.Outcome.NOOP, unchanged.version(), unchanged.seqNo(), null));
+                                    skipped && upgraded ? WriteResult.Outcome.SKIPPED : WriteResult.Outcome.NOOP,
+                                    unchanged.version(),
+                                    unchanged.seqNo(),
+                                    null));
                 }
             }
         }
@@ -139,17 +156,24 @@ class WriteRulesTest {
                         DocumentRecord::seqNo,
                         record -> new Document(
                                 record.version(),
+                                record.externalVersion(),
                                 record.seqNo(),
                                 record instanceof DocumentRecord.Put put ? parseObject(put.source()) : null)));
     }
 
     private static WriteOperation generateOperation(Random random, String id, Map<String, Document> model) {
         String fields = "{'f" + random.nextInt(2) + "':" + random.nextInt(2) + "}";
-        Document known = model.getOrDefault(id, new Document(1, 1, null));
+        Document known = model.getOrDefault(id, new Document(1, ExternalVersion.NONE, 1, null));
         WriteCondition ifSeqNo = new WriteCondition(VersionType.INTERNAL, null, known.seqNo(), 1L);
         WriteCondition external = new WriteCondition(
                 random.nextBoolean() ? VersionType.EXTERNAL : VersionType.EXTERNAL_GTE,
-                Math.max(1, known.version() - 1 + random.nextInt(5)),
+                Math.max(
+                        1,
+                        (random.nextBoolean()
+                                        ? known.version()
+                                        : known.externalVersion().value())
+                                - 1
+                                + random.nextInt(5)),
                 null,
                 null);
         WriteOperation delete = new WriteOperation(WriteOperation.Type.DELETE, INDEX_NAME, id, new byte[0], null);
@@ -168,15 +192,37 @@ class WriteRulesTest {
         };
     }
 
+    private static ExternalVersion predictExternalVersion(WriteOperation operation, Document current) {
+        if (operation.condition() != null && operation.condition().version() != null) {
+            return ExternalVersion.ofLastWrite(operation.condition().version());
+        }
+        ExternalVersion last = current == null ? ExternalVersion.NONE : current.externalVersion();
+        return last.origin() == Origin.LAST_WRITE
+                ? new ExternalVersion(
+                        last.value(), current.source() == null ? Origin.EARLIER_DELETE : Origin.EARLIER_PUT)
+                : last;
+    }
+
     private static Expected predictResult(WriteOperation operation, Document current, AllowRecreate allowRecreate) {
         WriteCondition condition = operation.condition() == null ? WriteCondition.NONE : operation.condition();
         boolean live = current != null && current.source() != null;
         boolean deleted = current != null && !live;
         boolean external = condition.version() != null;
         long currentVersion = current == null ? 0 : current.version();
-        long version = external ? condition.version() : currentVersion + 1;
-        boolean versionConflict = version < currentVersion
-                || (version == currentVersion && condition.versionType() == VersionType.EXTERNAL);
+        long version = currentVersion + 1;
+        boolean versionConflict = false;
+        if (external) {
+            ExternalVersion last = current == null ? ExternalVersion.NONE : current.externalVersion();
+            boolean gte = condition.versionType() == VersionType.EXTERNAL_GTE;
+            boolean delete = operation.type() == WriteOperation.Type.DELETE;
+            boolean equalAllowed = switch (last.origin()) {
+                case LAST_WRITE -> gte && (delete || live);
+                case EARLIER_PUT -> gte && delete;
+                case EARLIER_DELETE -> delete && (gte || live);
+            };
+            versionConflict = condition.version() < last.value() + (equalAllowed ? 0 : 1);
+            version = last.isImpliedBy(condition.version()) ? currentVersion : Math.max(version, condition.version());
+        }
         boolean seqNoConflict = condition.ifSeqNo() != null && !(live && current.seqNo() == condition.ifSeqNo());
         if (operation.type() == WriteOperation.Type.DELETE) {
             return versionConflict || seqNoConflict
@@ -189,7 +235,7 @@ class WriteRulesTest {
         if (update && !live && !body.has("upsert") && !body.has("doc_as_upsert")) {
             return Expected.ofUnsaved(404);
         }
-        if (deleted && version <= currentVersion) {
+        if (deleted && versionConflict) {
             return Expected.ofUnsaved(409);
         }
         if (deleted

@@ -12,6 +12,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.Tick;
@@ -218,7 +219,13 @@ class DocumentStoreTest {
         byte[] source = random.nextInt(10) == 0 ? null : text.getBytes(UTF_8);
         SourceDelta delta = source == null ? null : SourceDelta.findDelta(previous, source);
         Resolution.Changed change = new Resolution.Changed(
-                new DocumentKey(INDEX_ID, id), WriteResult.Outcome.UPDATED, version, source, delta, IndexingCost.ZERO);
+                new DocumentKey(INDEX_ID, id),
+                WriteResult.Outcome.UPDATED,
+                version,
+                ExternalVersion.ofLastWrite(version),
+                source,
+                delta,
+                IndexingCost.ZERO);
         DocumentRecord record = change.createRecord(++seqNo);
         states.put(id, change.createState(seqNo));
         expected.put(id, record);

@@ -3,6 +3,7 @@ package dev.tidemark.home.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.ExternalVersion;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,6 @@ class PrefetchingReaderTest implements DocumentReader {
             throw ApiException.unavailable("the store has failed");
         }
         nowNanos += lookupNanos;
-        return new DocumentState(DocumentState.Kind.LIVE, 1, 1, new byte[sourceBytes], null);
+        return new DocumentState(DocumentState.Kind.LIVE, 1, 1, ExternalVersion.NONE, new byte[sourceBytes], null);
     }
 }

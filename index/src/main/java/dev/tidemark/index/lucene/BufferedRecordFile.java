@@ -1,6 +1,8 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
+import dev.tidemark.core.record.ExternalVersionCodec;
 import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
@@ -35,13 +37,24 @@ final class BufferedRecordFile {
                         DocumentRecord.Put put = documents.readPut(docId, 0);
                         output.writeLong(put.seqNo());
                         output.writeString(put.id());
-                        output.writeLong(put.version());
+                        writeVersions(output, put);
                         output.writeVInt(put.source().length);
                         output.writeBytes(put.source(), put.source().length);
                     }
                 }
             }
             CodecUtil.writeFooter(output);
+        }
+    }
+
+    /** The sign bit of the version marks a following external version, so that a file without any is that of release 0.3.0. */
+    private static void writeVersions(IndexOutput output, DocumentRecord.Put put) throws IOException {
+        if (put.externalVersion().isImpliedBy(put.version())) {
+            output.writeLong(put.version());
+        } else {
+            output.writeLong(put.version() | Long.MIN_VALUE);
+            output.writeByte(ExternalVersionCodec.addCode((byte) 0, put.version(), put.externalVersion()));
+            ExternalVersionCodec.writeDistance(output, put.version(), put.externalVersion());
         }
     }
 
@@ -55,10 +68,13 @@ final class BufferedRecordFile {
                 CpuScheduler.yieldCpu();
                 long seqNo = input.readLong();
                 String id = input.readString();
-                long version = input.readLong();
+                long markedVersion = input.readLong();
+                long version = markedVersion & Long.MAX_VALUE;
+                byte header = markedVersion < 0 ? input.readByte() : 0;
+                ExternalVersion externalVersion = ExternalVersionCodec.readExternalVersion(input, header, version);
                 byte[] source = new byte[input.readVInt()];
                 input.readBytes(source, 0, source.length);
-                consumer.accept(new DocumentRecord.Put(seqNo, indexId, id, version, source));
+                consumer.accept(new DocumentRecord.Put(seqNo, indexId, id, version, externalVersion, source));
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.index.lucene.BlockChecksums;
 import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
@@ -51,6 +52,10 @@ final class HitRenderer implements AutoCloseable {
             }
             if (fields.version()) {
                 generator.writeNumberProperty("_version", content.version());
+            }
+            if (fields.externalVersion() && !content.externalVersion().isImpliedBy(content.version())) {
+                generator.writeStringProperty(
+                        ExternalVersion.FIELD_NAME, content.externalVersion().formatText());
             }
             if (fields.seqNo()) {
                 generator.writeNumberProperty("_seq_no", seqNo).writeNumberProperty("_primary_term", 1);

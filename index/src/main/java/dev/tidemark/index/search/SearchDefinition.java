@@ -5,6 +5,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.index.search.aggregation.Aggregation;
 import dev.tidemark.index.search.aggregation.AggregationParser;
 import dev.tidemark.index.search.aggregation.KeyPattern;
@@ -47,6 +48,7 @@ public record SearchDefinition(
             SourceFilter source,
             boolean id,
             boolean version,
+            boolean externalVersion,
             boolean seqNo,
             @Nullable HitDetails details) {}
 
@@ -127,7 +129,7 @@ public record SearchDefinition(
                                         .set("min_score", minScore));
     }
 
-    /** No mapped field is stored, so {@code stored_fields} only removes the source or the id. */
+    /** No mapped field is stored, so {@code stored_fields} only removes the source or the id, or adds the external version. */
     private static HitFields parseHitFields(JsonObjectReader reader, Schema schema, @Nullable HitDetails details) {
         List<String> storedFields = reader.listStrings("stored_fields");
         if (storedFields.size() > MAX_STORED_PATTERN_COUNT) {
@@ -159,6 +161,7 @@ public record SearchDefinition(
                 source,
                 !none,
                 reader.getBoolean("version", false),
+                storedFields.contains(ExternalVersion.FIELD_NAME),
                 reader.getBoolean("seq_no_primary_term", false),
                 details);
     }

@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.memory.MemoryReader;
@@ -37,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.index.CheckIndex;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
@@ -47,6 +49,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LuceneWriterTest {
     private static final ShardId SHARD = new ShardId(RandomDocuments.INDEX_ID, 1, 0);
@@ -143,6 +147,35 @@ class LuceneWriterTest {
                 assertThat(snapshot.getDocumentCount()).isOne();
             }
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(ShardWriter.Mode.class)
+    void keepsExternalVersionsInACommit(ShardWriter.Mode mode) throws IOException {
+        List<DocumentRecord.Put> puts = Stream.of(
+                        "500:last_write", "0:earlier_delete", "10:earlier_put", "499:last_write")
+                .map(text -> new DocumentRecord.Put(
+                        ++seqNo, SHARD.indexId(), text, 500, ExternalVersion.parseText(text), new byte[] {'{', '}'}))
+                .toList();
+        Commit commit;
+        try (ShardWriter writer = storage.openWriter(null)) {
+            for (DocumentRecord.Put put : puts) {
+                writer.applyRecord(put, mode);
+            }
+            try (Snapshot snapshot = writer.openSnapshot()) {
+                commit = writeCommit(snapshot);
+            }
+        }
+
+        List<DocumentRecord.Put> storedPuts = new ArrayList<>();
+        try (Snapshot snapshot = storage.openSnapshot(commit)) {
+            for (LeafReader leaf : ((LuceneSnapshot) snapshot).getLeaves()) {
+                for (int docId = 0; docId < leaf.maxDoc(); docId++) {
+                    storedPuts.add(new StoredDocuments(leaf).readPut(docId, SHARD.indexId()));
+                }
+            }
+        }
+        assertThat(storedPuts).usingRecursiveFieldByFieldElementComparator().containsExactlyInAnyOrderElementsOf(puts);
     }
 
     @Test

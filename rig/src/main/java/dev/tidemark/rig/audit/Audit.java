@@ -105,8 +105,8 @@ public final class Audit {
                 log.accept("replication status: " + session.admin.fetchReplicationStatus());
             }
             session.close();
-            history = session.recorder.createHistory(
-                    new History.Limits(staleAfter.toMillis(), options.maxLag.toNanos(), options.allowRecreate));
+            history = session.recorder.createHistory(new History.Limits(
+                    staleAfter.toMillis(), options.maxLag.toNanos(), options.allowRecreate, session.clusterVersion));
         }
         history.writeFile(directory.resolve("history.json.gz"));
         return reportHistory(history);

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.audit;
 
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.rig.audit.Recorder.Gateway;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The traffic of one audit, on a new index, from its creation to the final reads. */
@@ -28,6 +30,7 @@ final class AuditSession implements AutoCloseable {
 
     final Recorder recorder = new Recorder();
     final IndexAdmin admin;
+    final ClusterVersion clusterVersion;
 
     private final AuditOptions options;
     private final String index = "audit-" + UUID.randomUUID().toString().substring(0, 8);
@@ -51,7 +54,8 @@ final class AuditSession implements AutoCloseable {
         for (URI url : urls) {
             gateways.add(connectGateway(url, client.openTarget(url)));
         }
-        workload = new Workload(options.seed);
+        clusterVersion = fetchClusterVersion(client.openTarget(urls));
+        workload = new Workload(options.seed, clusterVersion);
         admin = new IndexAdmin(recorder, gateways, index, options.allowRecreate, options.seed + 1);
         traffic = new Traffic(
                 workload,
@@ -60,6 +64,18 @@ final class AuditSession implements AutoCloseable {
                 new SnapshotClient(recorder, readClient, alias),
                 new RepeatClient(recorder, readClient),
                 options.seed + 2);
+    }
+
+    private ClusterVersion fetchClusterVersion(RestTarget target) throws IOException {
+        String label = target.executeWithRetries(RestRequest.create("GET", "/_cluster/nodes"), options.recoveryTimeout)
+                .requireJson()
+                .path("cluster_version")
+                .asString(ClusterVersion.V0_3.getLabel());
+        return Stream.of(ClusterVersion.values())
+                .filter(version -> version.getLabel().equals(label))
+                .findFirst()
+                .orElseThrow(() ->
+                        new IOException("unknown cluster_version [" + label + "]; run the audit of that release"));
     }
 
     private Gateway connectGateway(URI url, RestTarget target) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package dev.tidemark.rig.audit;
 
 import dev.tidemark.rig.audit.WriteRules.Result;
+import dev.tidemark.rig.audit.WriteRules.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +40,7 @@ final class DocumentChecker {
     private record Event(long position, Phase phase, int index) {}
 
     /** {@code unexplained} has the started observations that no state of this execution has fitted yet. */
-    private record Candidate(DocumentState state, Set<Integer> appliedUnknown, List<Integer> unexplained) {}
+    private record Candidate(State state, Set<Integer> appliedUnknown, List<Integer> unexplained) {}
 
     /** What {@code read} returned for this document. */
     record Sample(Read read, DocumentState state) {}
@@ -105,7 +106,7 @@ final class DocumentChecker {
     private NavigableMap<Long, TotalBounds> sweepEvents(Findings findings) {
         NavigableMap<Long, TotalBounds> timeline = new TreeMap<>(Map.of(0L, TotalBounds.ZERO));
         startedUnknown.clear();
-        candidates = Set.of(new Candidate(DocumentState.ABSENT, Set.of(), List.of()));
+        candidates = Set.of(new Candidate(State.ABSENT, Set.of(), List.of()));
         long position = 0;
         for (Event event : events) {
             if (event.position > position) {
@@ -129,7 +130,7 @@ final class DocumentChecker {
 
     private void recordBounds(NavigableMap<Long, TotalBounds> timeline, long position) {
         TotalBounds bounds = candidates.stream()
-                .map(candidate -> TotalBounds.fromState(candidate.state))
+                .map(candidate -> TotalBounds.fromState(candidate.state.document()))
                 .reduce(TotalBounds::widenBounds)
                 .orElseThrow();
         if (!bounds.equals(timeline.lastEntry().getValue())) {
@@ -168,7 +169,7 @@ final class DocumentChecker {
             return result.saved()
                     && (write.isUnknown()
                             || (result.status() == write.call().status()
-                                    && result.state().version() == write.version()));
+                                    && result.state().document().version() == write.version()));
         };
         retainCandidates(fits, findings, Promise.LINEARIZABLE, event, write);
         Set<Candidate> next = new LinkedHashSet<>();
@@ -198,7 +199,8 @@ final class DocumentChecker {
         Sample sample = reads.get(event.index);
         boolean isFinal = sample.read.query().kind() == Read.Kind.FINAL_SEARCH;
         Promise promise = isFinal ? Promise.DURABLE : Promise.EXACT_DOCUMENTS;
-        retainCandidates(candidate -> candidate.state.matchesRead(sample.state), findings, promise, event, sample);
+        retainCandidates(
+                candidate -> candidate.state.document().matchesRead(sample.state), findings, promise, event, sample);
     }
 
     /** Keeps the candidates that fit. If none does, it reports a violation and keeps all, to go on checking. */
@@ -211,15 +213,16 @@ final class DocumentChecker {
         }
     }
 
-    private Candidate createCandidate(DocumentState state, Set<Integer> appliedUnknown, List<Integer> observations) {
+    private Candidate createCandidate(State state, Set<Integer> appliedUnknown, List<Integer> observations) {
         List<Integer> unexplained = observations.stream()
                 .filter(index -> !explainsObservation(state, writes.get(index)))
                 .toList();
         return new Candidate(state, appliedUnknown, unexplained);
     }
 
-    private boolean explainsObservation(DocumentState state, Write write) {
-        Result result = rules.applyOperation(state, write.operation(), 0);
+    private boolean explainsObservation(State current, Write write) {
+        DocumentState state = current.document();
+        Result result = rules.applyOperation(current, write.operation(), 0);
         boolean seqNoFits = state.seqNo() == write.seqNo() || state.seqNo() == DocumentState.UNKNOWN_SEQ_NO;
         return !result.saved()
                 && result.status() == write.call().status()
@@ -227,7 +230,7 @@ final class DocumentChecker {
     }
 
     private String describeViolation(Event event, Object subject) {
-        List<DocumentState> states =
+        List<State> states =
                 candidates.stream().map(Candidate::state).distinct().limit(4).toList();
         List<Write> relevant = events.stream()
                 .filter(other -> other.phase == Phase.SAVED || other.phase == Phase.UNKNOWN_START)

@@ -2,6 +2,7 @@ package dev.tidemark.rig.audit;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ClusterVersion;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -39,8 +41,16 @@ record History(
             .changeDefaultVisibility(visibility -> visibility.withIsGetterVisibility(Visibility.NONE))
             .build();
 
-    /** With a {@code maxLagNanos} of 0, lag and availability are reported and not checked. */
-    record Limits(long staleAfterMillis, long maxLagNanos, boolean allowRecreate) {}
+    /**
+     * With a {@code maxLagNanos} of 0, lag and availability are reported and not checked.
+     *
+     * @param clusterVersion that before the first write; a history of release 0.3.0 has none
+     */
+    record Limits(long staleAfterMillis, long maxLagNanos, boolean allowRecreate, ClusterVersion clusterVersion) {
+        Limits {
+            clusterVersion = Objects.requireNonNullElse(clusterVersion, ClusterVersion.V0_3);
+        }
+    }
 
     /** A successful refresh: of the write at {@code seqNo}, or with 0, of every write saved before the call. */
     record Refresh(Call call, long seqNo) {}

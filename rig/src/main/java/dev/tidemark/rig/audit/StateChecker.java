@@ -26,7 +26,8 @@ final class StateChecker {
         this.history = history;
         this.positions = positions;
         this.findings = findings;
-        rules = new WriteRules(history.limits().allowRecreate());
+        rules = new WriteRules(
+                history.limits().allowRecreate(), history.limits().clusterVersion());
         writesByDocument = history.writes().stream()
                 .collect(groupingBy(write -> write.operation().document()));
         readsByGroup = history.reads().stream()

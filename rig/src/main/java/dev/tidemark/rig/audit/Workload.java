@@ -1,5 +1,6 @@
 package dev.tidemark.rig.audit;
 
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.rig.audit.Operation.Kind;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,12 +19,17 @@ final class Workload {
     private static final int ACTIVE_GROUP_COUNT = 3;
     private static final int RECENT_GROUP_COUNT = 256;
 
+    /** More than the writes of any document. */
+    private static final long SPARSE_VERSION_STEP = 1 << 20;
+
     private static final class Document {
         int unresolvedCount;
         long version;
+        long externalVersion;
         long seqNo;
     }
 
+    private final ClusterVersion clusterVersion;
     private final SplittableRandom random;
     private final Map<Integer, Document> documents = new HashMap<>();
     private final int[] writtenGroups = new int[RECENT_GROUP_COUNT];
@@ -31,7 +37,8 @@ final class Workload {
     private long lastToken;
     private long acknowledgedSeqNo;
 
-    Workload(long seed) {
+    Workload(long seed, ClusterVersion clusterVersion) {
+        this.clusterVersion = clusterVersion;
         random = new SplittableRandom(seed);
     }
 
@@ -58,7 +65,7 @@ final class Workload {
         }
         document.unresolvedCount++;
         Kind kind = chooseKind();
-        long condition = kind.hasExternalVersion() ? document.version + random.nextInt(-1, 4) : document.seqNo;
+        long condition = kind.hasExternalVersion() ? chooseExternalVersion(document) : document.seqNo;
         return Optional.of(new Operation(lastToken, number, kind, Math.max(1, condition)));
     }
 
@@ -73,6 +80,9 @@ final class Workload {
         if (write.isSaved() && write.seqNo() > document.seqNo) {
             document.seqNo = write.seqNo();
             document.version = write.version();
+            if (write.operation().kind().hasExternalVersion()) {
+                document.externalVersion = write.operation().condition();
+            }
             acknowledgedSeqNo = Math.max(acknowledgedSeqNo, write.seqNo());
         }
     }
@@ -95,6 +105,15 @@ final class Workload {
         boolean wholeIndex = (kind == Read.Kind.COUNT || kind == Read.Kind.AGGREGATION) && random.nextBoolean();
         int slot = kind == Read.Kind.GET ? random.nextInt(AuditIndex.GROUP_SIZE) : 0;
         return new Read.Query(kind, wholeIndex ? Read.NONE : group, slot, minWatermark, maxLagMillis);
+    }
+
+    /** A cluster of version 0.3 may be upgraded during the audit. The rules of both versions agree on sparse external versions. */
+    private long chooseExternalVersion(Document document) {
+        int offset = random.nextInt(-1, 4);
+        if (!clusterVersion.isAtLeast(ClusterVersion.V0_4)) {
+            return Math.max(1, document.version / SPARSE_VERSION_STEP + offset) * SPARSE_VERSION_STEP;
+        }
+        return (lastToken % 2 == 0 ? document.version : document.externalVersion) + offset;
     }
 
     private int chooseGroup() {

@@ -1,31 +1,49 @@
 package dev.tidemark.rig.audit;
 
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.rig.audit.Operation.Kind;
 
 /** The documented result of each write in each state of an id: the sequential specification. */
-record WriteRules(boolean allowRecreate) {
-    /** {@code state} equals the previous state unless {@code saved}. */
-    record Result(int status, boolean saved, DocumentState state) {}
+record WriteRules(boolean allowRecreate, ClusterVersion clusterVersion) {
+    /** What reads show of an id, its last external version, and whether a delete had that. */
+    record State(DocumentState document, long externalVersion, boolean externalVersionOfDelete) {
+        static final State ABSENT = new State(DocumentState.ABSENT, 0, false);
+    }
 
-    Result applyOperation(DocumentState state, Operation operation, long seqNo) {
+    /** {@code state} equals the previous state unless {@code saved}. */
+    record Result(int status, boolean saved, State state) {}
+
+    Result applyOperation(State state, Operation operation, long seqNo) {
         Kind kind = operation.kind();
         int refusal = findRefusal(state, operation);
         if (refusal != 0 || kind == Kind.UPDATE_NOOP) {
             return new Result(refusal == 0 ? 200 : refusal, false, state);
         }
-        long version = kind.hasExternalVersion() ? operation.condition() : state.version() + 1;
-        if (kind.isDelete()) {
-            return new Result(state.live() ? 200 : 404, true, new DocumentState(false, version, seqNo, 0, 0));
+
+        DocumentState previous = state.document();
+        long version = Math.max(previous.version() + 1, kind.hasExternalVersion() ? operation.condition() : 0);
+        long baseToken = kind.isUpdate() && previous.live() ? previous.baseToken() : operation.token();
+        DocumentState document = kind.isDelete()
+                ? new DocumentState(false, version, seqNo, 0, 0)
+                : new DocumentState(true, version, seqNo, operation.token(), baseToken);
+        int status = previous.live() ? 200 : kind.isDelete() ? 404 : 201;
+        if (!clusterVersion.isAtLeast(ClusterVersion.V0_4)) {
+            return new Result(status, true, new State(document, version, false));
         }
-        long baseToken = kind.isUpdate() && state.live() ? state.baseToken() : operation.token();
         return new Result(
-                state.live() ? 200 : 201, true, new DocumentState(true, version, seqNo, operation.token(), baseToken));
+                status,
+                true,
+                kind.hasExternalVersion()
+                        ? new State(document, operation.condition(), kind.isDelete())
+                        : new State(document, state.externalVersion(), state.externalVersionOfDelete()));
     }
 
     /** Returns the status that refuses {@code operation}, or 0. */
-    private int findRefusal(DocumentState state, Operation operation) {
+    private int findRefusal(State current, Operation operation) {
+        DocumentState state = current.document();
         Kind kind = operation.kind();
-        if (kind.hasExternalVersion() && operation.condition() <= state.version()) {
+        boolean equalAllowed = kind.isDelete() && state.live() && current.externalVersionOfDelete();
+        if (kind.hasExternalVersion() && operation.condition() < current.externalVersion() + (equalAllowed ? 0 : 1)) {
             return 409;
         }
         if (kind.isUpdate() && kind != Kind.UPSERT && !state.live()) {

@@ -157,6 +157,7 @@ final class CommittedHistory {
                             && second.get(i) instanceof DocumentRecord.Put right)
                     ? left.seqNo() == right.seqNo()
                             && left.version() == right.version()
+                            && left.externalVersion().equals(right.externalVersion())
                             && left.id().equals(right.id())
                             && Arrays.equals(left.source(), right.source())
                     : first.get(i).equals(second.get(i));

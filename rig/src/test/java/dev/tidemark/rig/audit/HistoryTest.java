@@ -11,6 +11,7 @@ import static dev.tidemark.rig.audit.Operation.Kind.UPDATE_NOOP;
 import static dev.tidemark.rig.audit.Read.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.rig.audit.Read.Content;
 import dev.tidemark.rig.audit.Read.Label;
 import dev.tidemark.rig.audit.Read.Query;
@@ -42,6 +43,7 @@ class HistoryTest {
     static final class Script {
         final Recorder recorder = new Recorder();
         boolean allowRecreate;
+        ClusterVersion clusterVersion = ClusterVersion.LATEST;
         long nowMillis;
 
         Script() {
@@ -115,13 +117,19 @@ class HistoryTest {
             return this;
         }
 
+        Script useClusterVersion(ClusterVersion version) {
+            clusterVersion = version;
+            return this;
+        }
+
         Script enableRecreate() {
             allowRecreate = true;
             return this;
         }
 
         History createHistory() {
-            return recorder.createHistory(new History.Limits(60_000, TimeUnit.SECONDS.toNanos(3), allowRecreate));
+            return recorder.createHistory(
+                    new History.Limits(60_000, TimeUnit.SECONDS.toNanos(3), allowRecreate, clusterVersion));
         }
 
         private static Label createLabel(long watermark) {
@@ -140,8 +148,8 @@ class HistoryTest {
                         "valid conditions",
                         s -> s.addWrite(INDEX_IF_SEQ_NO, 10, 409, 0, 0)
                                 .addWrite(INDEX_IF_SEQ_NO, 20, 200, 30, 3)
-                                .addWrite(INDEX_EXTERNAL, 3, 409, 0, 0)
                                 .addWrite(INDEX_EXTERNAL, 9, 200, 40, 9)
+                                .addWrite(INDEX_EXTERNAL, 9, 409, 0, 0)
                                 .addWrite(UPDATE_NOOP, 0, 200, 40, 9)
                                 .addWrite(DELETE, 0, 200, 50, 10)
                                 .addWrite(DELETE, 0, 404, 60, 11)
@@ -157,7 +165,21 @@ class HistoryTest {
                 createCase("old if_seq_no saved", s -> s.addWrite(INDEX_IF_SEQ_NO, 10, 200, 30, 3), linearizable),
                 createCase("current if_seq_no refused", s -> s.addWrite(INDEX_IF_SEQ_NO, 20, 409, 0, 0), linearizable),
                 createCase(
-                        "equal external version saved", s -> s.addWrite(INDEX_EXTERNAL, 2, 200, 30, 2), linearizable),
+                        "equal external version saved",
+                        s -> s.addWrite(INDEX_EXTERNAL, 9, 200, 30, 9).addWrite(INDEX_EXTERNAL, 9, 200, 40, 9),
+                        linearizable),
+                createCase(
+                        "external version equal to _version saved in 0.3",
+                        s -> s.useClusterVersion(ClusterVersion.V0_3).addWrite(INDEX_EXTERNAL, 2, 200, 30, 2),
+                        linearizable),
+                createCase(
+                        "external version equal to _version refused in 0.3",
+                        s -> s.useClusterVersion(ClusterVersion.V0_3).addWrite(INDEX_EXTERNAL, 2, 409, 0, 0)),
+                createCase(
+                        "external version consumed by an update",
+                        s -> s.addWrite(INDEX_EXTERNAL, 2, 409, 0, 0),
+                        linearizable),
+                createCase("external version below _version", s -> s.addWrite(INDEX_EXTERNAL, 1, 200, 30, 3)),
                 createCase("second create saved", s -> s.addWrite(CREATE, 0, 201, 30, 3), linearizable),
                 createCase("noop from an old state", s -> s.addWrite(UPDATE_NOOP, 0, 200, 10, 1), linearizable),
                 createCase(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.rig.audit.Recorder.Gateway;
 import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
@@ -147,7 +148,8 @@ class SnapshotClientTest {
         } finally {
             server.stop(0);
         }
-        return recorder.createHistory(new History.Limits(60_000, 0, false)).checkPromises();
+        return recorder.createHistory(new History.Limits(60_000, 0, false, ClusterVersion.LATEST))
+                .checkPromises();
     }
 
     private HttpServer startServer() throws IOException {

@@ -6,6 +6,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.protocol.history.BackupContents;
 import dev.tidemark.protocol.history.PastIndexes;
 import dev.tidemark.protocol.history.RegionHistory;
@@ -212,7 +213,8 @@ public final class IndexExport {
     }
 
     private void exportRecord(DocumentRecord record, Writer output) throws IOException {
-        ObjectNode row = Json.MAPPER.createObjectNode().put("_id", record.id()).put("_version", record.version());
+        ObjectNode row = Json.MAPPER.createObjectNode().put("_id", record.id());
+        putVersions(row, record);
         if (record instanceof DocumentRecord.Put put) {
             row.putRawValue("_source", new RawValue(new String(put.source(), UTF_8)));
             putCount++;
@@ -221,6 +223,13 @@ public final class IndexExport {
             deleteCount++;
         }
         writeLine(output, row);
+    }
+
+    private static void putVersions(ObjectNode row, DocumentRecord record) {
+        row.put("_version", record.version());
+        if (!record.externalVersion().isImpliedBy(record.version())) {
+            row.put(ExternalVersion.FIELD_NAME, record.externalVersion().formatText());
+        }
     }
 
     private void exportPuts(Writer output) throws IOException {
@@ -234,6 +243,7 @@ public final class IndexExport {
                     .put("track_total_hits", false)
                     .put("sort", "_seq_no");
             search.putObject("_source").put("ignore_mapping", true);
+            search.putArray("stored_fields").add("_source").add(ExternalVersion.FIELD_NAME);
             search.putArray("search_after").add(lastSeqNo);
             RestResponse response = sendRead("_search", search);
             if (exceedsLimit(response) && pageSize > 1) {
@@ -247,7 +257,9 @@ public final class IndexExport {
             for (JsonNode hit : hits) {
                 lastSeqNo = hit.requiredAt("/sort/0").asLong();
                 if (!tailSeqNosById.containsKey(hit.required("_id").asString())) {
-                    writeLine(output, ((ObjectNode) hit).retain("_id", "_version", "_source"));
+                    writeLine(
+                            output,
+                            ((ObjectNode) hit).retain("_id", "_version", ExternalVersion.FIELD_NAME, "_source"));
                     putCount++;
                 }
             }
@@ -290,7 +302,7 @@ public final class IndexExport {
                             .createObjectNode()
                             .put("_id", page.get(index).id());
                     if (page.get(index) instanceof DocumentRecord.Delete tombstone) {
-                        row.put("_version", tombstone.version());
+                        putVersions(row, tombstone);
                     }
                     writeLine(output, row.putNull("_source"));
                     deleteCount++;

@@ -1,5 +1,6 @@
 package dev.tidemark.tools.load;
 
+import dev.tidemark.core.record.ExternalVersion;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,9 +22,13 @@ public final class DocumentReader {
 
     static final Set<String> METADATA_FIELDS = Set.of(METADATA_ID_FIELD, METADATA_VERSION_FIELD);
 
-    /** {@code version} is null if the row has none. {@code source} is a null node for a delete. */
+    /** {@code version} and {@code externalVersion} are null if the row has none. {@code source} is a null node for a delete. */
     public record Document(
-            long lineNumber, String id, @Nullable Long version, JsonNode source) {}
+            long lineNumber,
+            String id,
+            @Nullable Long version,
+            @Nullable String externalVersion,
+            JsonNode source) {}
 
     private final InputFile file;
     private final SourceConverter converter;
@@ -160,9 +165,12 @@ public final class DocumentReader {
         checkLateFields(source);
         JsonNode exportedSource = source.path(METADATA_SOURCE_FIELD);
         if (exportedSource.isPojo() || exportedSource.isObject() || exportedSource.isNull()) {
-            return new Document(row.lineNumber(), getId(source), getVersion(source), exportedSource);
+            String externalVersion = source.hasNonNull(ExternalVersion.FIELD_NAME)
+                    ? source.get(ExternalVersion.FIELD_NAME).asString("")
+                    : null;
+            return new Document(row.lineNumber(), getId(source), getVersion(source), externalVersion, exportedSource);
         }
-        Document document = new Document(row.lineNumber(), getId(source), getVersion(source), source);
+        Document document = new Document(row.lineNumber(), getId(source), getVersion(source), null, source);
         converter.convertSource(source.remove(METADATA_FIELDS));
         return document;
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.tools.load;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.tools.ParallelTasks;
 import dev.tidemark.tools.client.BulkWriter;
 import dev.tidemark.tools.client.RestRequest;
@@ -58,7 +59,11 @@ public final class DocumentUpload {
 
     /** An empty {@code source} deletes the document. */
     private record Item(
-            long lineNumber, String id, @Nullable Long version, byte[] source) {}
+            long lineNumber,
+            String id,
+            @Nullable Long version,
+            @Nullable String externalVersion,
+            byte[] source) {}
 
     private static final class Lane {
         /** An empty bulk ends the lane. */
@@ -146,6 +151,7 @@ public final class DocumentUpload {
                             document.lineNumber(),
                             document.id(),
                             document.version(),
+                            document.externalVersion(),
                             document.source().isNull()
                                     ? new byte[0]
                                     : Json.MAPPER.writeValueAsBytes(document.source())));
@@ -225,6 +231,9 @@ public final class DocumentUpload {
             if (versioning == Versioning.INITIAL || item.version() != null) {
                 action.put("version", Objects.requireNonNullElse(item.version(), INITIAL_VERSION))
                         .put("version_type", "external_gte");
+            }
+            if (item.externalVersion() != null) {
+                action.put(ExternalVersion.FIELD_NAME, item.externalVersion());
             }
             boolean deletes = item.source().length == 0;
             lines.writeBytes(Json.MAPPER.writeValueAsBytes(Map.of(deletes ? "delete" : "index", action)));

@@ -1,0 +1,37 @@
+# The last external version
+
+2027-01-09. **Decision:** an id keeps the last external version, and which write carried it, beside `_version`. External versions compete only with each other.
+
+## Problem
+
+With one number, a counter update consumed the database's next version ([285](bugs/285-update-consumes-external-version.md)), and a replayed upsert
+outranked the delete after it ([286](bugs/286-replay-revives-listing.md)). Both left a sold listing on sale.
+
+## Options
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| Protecting the database's versions | Updates that keep `_version`: two contents would share one version, and a request option would leave the default wrong. | A second number |
+| Has an unversioned write followed? | Inferring it from `_version` > external version. After index 10, three updates and index 11, `_version` is 14 with no later update, and `external_gte` 11 must pass. | A stored origin |
+| An equal delete under `external` | Passing after any unversioned write: index 10, update, delete 10 would succeed only because of the update. | Passing only if a delete carried that version |
+| `_version` of a versioned write | The maximum of both numbers, which repeats a version with new content | At least one more than before |
+| An id that never had an external version | `_version`, as for old data: three upserts would outrank the database's delete at version 2. | 0. The default rows of `load`, at version 0, still replace no such document. |
+| Where it is kept | Only in the Raft entry and the store, which costs no WAN bytes. But `export` reads a region after home has lost both. | In the record, and so in every copy |
+| Encoding | A new record format with a second number in every record | Three bits of the header byte, and the distance below `_version` only where they do not imply it. Two bits and three kinds remain for further fields and records. |
+| Reading it for `export` | A new search option, which a region of 0.3.0 answers with 400. Adding it under `version: true`, which changes every client's hits. | A name in `stored_fields`, which 0.3.0 ignores |
+
+## What no rule can give
+
+In each row, two histories send home the same requests and need different results.
+
+| requests | as a replay | otherwise | chosen |
+| --- | --- | --- | --- |
+| upsert, delete 5, upsert, delete 5 | Deleted | A relisting and a late duplicate: live | Deleted |
+| update, index 5, update, index 5 | The content of the index operation | A new update and a retry: the updated content | The update stays |
+| delete, index 5, delete, index 5 | Live | A moderator's delete and a retry: deleted | Deleted |
+
+So "every replay converges" is false for a feed that mixes unversioned writes with later versioned index operations. `FeedReplayTest` states that exception
+exactly, in `listAmbiguousActions`. The property for deletes has none. The first oracle assumed that a later unversioned index operation repairs the third row. A random feed refuted
+that: under `allow_recreate: true` it gets 410.
+
+Accepting the third row's index operation under `always` was considered. It would remove a documented protection: a retried versioned write never revives a deleted listing.
