@@ -29,6 +29,7 @@ final class IndexRules {
     private final long indexId;
     private final DeletedIdPolicy deletedIdPolicy;
     private final List<SchemaRule> rules;
+    private final MappedPath rootPath;
     private final long newestGenerationSeqNo;
     private final long maxDocumentBytes;
     private final int maxNestingDepth;
@@ -44,6 +45,7 @@ final class IndexRules {
                         !(relaxesStrict && StrictWaiver.isStrictWaived(index, generation))))
                 .distinct()
                 .toList();
+        rootPath = MappedPath.createRoot(rules.stream().map(SchemaRule::schema).toList());
         newestGenerationSeqNo = index.generations().stream()
                 .mapToLong(Generation::beginSeqNo)
                 .max()
@@ -69,11 +71,15 @@ final class IndexRules {
         return validateMembers(id, source, source, null, checks);
     }
 
+    SourceMerger.Merged mergeSource(byte[] source, byte[] patch) {
+        return SourceMerger.mergeSource(source, patch, rootPath);
+    }
+
     /** As {@link #validateSource} for the result of merging {@code patch} into {@code base}. */
     IndexingCost validateMerged(
             String id, SourceMerger.Merged merged, byte[] patch, DocumentState base, SourceChecks checks) {
         // A source that is newer than every generation has passed all of them, and a top-level member is valid or not
-        // by itself. A member that was merged, such as a geo point, depends on both sides.
+        // by itself. A member that was merged depends on both sides.
         byte[] changedMembers = base.seqNo() <= newestGenerationSeqNo || merged.nested() ? merged.source() : patch;
         Update update = new Update(new BytesRef(Objects.requireNonNull(base.source())), new BytesRef(patch));
         try {

@@ -4,8 +4,11 @@ import dev.tidemark.core.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.util.BitUtil;
+import tools.jackson.core.util.ByteArrayBuilder;
 
 /** Splits an object in UTF-8 JSON, which must already have been checked as well-formed, without parsing its values. */
 final class JsonMembers {
@@ -15,6 +18,26 @@ final class JsonMembers {
     record Member(byte[] json, String name, int start, int valueStart, int end) {
         boolean isObject() {
             return json[valueStart] == '{';
+        }
+
+        boolean isArray() {
+            return json[valueStart] == '[';
+        }
+
+        boolean isNull() {
+            return json[valueStart] == 'n';
+        }
+
+        /** Writes the name and the colon, after a comma if {@code output} has grown beyond {@code emptySize}. */
+        void writeName(ByteArrayBuilder output, int emptySize) {
+            if (output.size() > emptySize) {
+                output.write(',');
+            }
+            output.write(json, start, valueStart - start);
+        }
+
+        void writeValue(ByteArrayBuilder output) {
+            output.write(json, valueStart, end - valueStart);
         }
 
         byte[] copyValue() {
@@ -33,18 +56,45 @@ final class JsonMembers {
             int valueStart = skipWhitespace(json, skipWhitespace(json, nameEnd) + 1);
             int end = skipValue(json, valueStart);
             members.add(new Member(json, decodeName(json, position, nameEnd), position, valueStart, end));
-            position = skipWhitespace(json, end);
-            if (json[position] == ',') {
-                position = skipWhitespace(json, position + 1);
-            }
+            position = skipSeparator(json, end);
         }
         return members;
+    }
+
+    /** Returns the result of {@link #splitObject} by name, in order, as a mutable map. */
+    static Map<String, Member> indexObject(byte[] json, int offset) {
+        Map<String, Member> members = new LinkedHashMap<>();
+        splitObject(json, offset).forEach(member -> members.put(member.name(), member));
+        return members;
+    }
+
+    /** Returns the elements of the array that starts at {@code offset}, as members without a name. */
+    static List<Member> splitArray(byte[] json, int offset) {
+        List<Member> elements = new ArrayList<>();
+        int position = skipWhitespace(json, offset + 1);
+        while (json[position] != ']') {
+            int end = skipValue(json, position);
+            elements.add(new Member(json, "", position, position, end));
+            position = skipSeparator(json, end);
+        }
+        return elements;
+    }
+
+    /** Returns the whole of {@code json} as a member without a name. */
+    static Member wrapRoot(byte[] json) {
+        int start = skipWhitespace(json, 0);
+        return new Member(json, "", start, start, json.length);
     }
 
     /** Takes any input. Jackson alone would also accept a byte order mark, UTF-16 and UTF-32. */
     static boolean startsWithObject(byte[] json) {
         int start = skipWhitespace(json, 0);
         return start + 1 < json.length && json[start] == '{' && json[start + 1] != 0;
+    }
+
+    private static int skipSeparator(byte[] json, int offset) {
+        int position = skipWhitespace(json, offset);
+        return json[position] == ',' ? skipWhitespace(json, position + 1) : position;
     }
 
     private static int skipWhitespace(byte[] json, int offset) {
@@ -94,7 +144,7 @@ final class JsonMembers {
         int depth = 0;
         while (true) {
             byte value = json[position];
-            if (depth == 0 && (value == ',' || value == '}' || isWhitespace(value))) {
+            if (depth == 0 && (value == ',' || value == '}' || value == ']' || isWhitespace(value))) {
                 return position;
             }
             if (value == '{' || value == '[') {

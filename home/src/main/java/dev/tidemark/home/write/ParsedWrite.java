@@ -146,7 +146,7 @@ public final class ParsedWrite {
             return createChange(Outcome.CREATED, computeVersions(current), body.upsert(), null, cost);
         }
         checkSeqNo(current);
-        SourceMerger.Merged merged = SourceMerger.mergeSource(Objects.requireNonNull(current.source()), body.patch());
+        SourceMerger.Merged merged = index.mergeSource(Objects.requireNonNull(current.source()), body.patch());
         if (body.detectNoop() && !merged.changed()) {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }

@@ -3,20 +3,20 @@ package dev.tidemark.home.write;
 import dev.tidemark.core.Json;
 import dev.tidemark.home.write.JsonMembers.Member;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
- * Merges a partial document into a source, as OpenSearch does: objects merge recursively, any other value replaces
- * the old one, and new fields go last. It copies bytes, so every value keeps its spelling.
+ * Merges a partial document into a source: objects merge recursively, the value of a mapped field and any value but an object
+ * replace the old one, and new fields go last. It copies bytes, so every value keeps its notation. It matches literal keys, and
+ * leaves the other spellings of a path to {@link DottedPathResolver}.
  */
 final class SourceMerger {
     /**
      * The merged source.
      *
      * @param changed whether any value differs from the old source's
-     * @param nested whether an object of the patch was merged into one of the source, instead of replacing a value
+     * @param nested whether a top-level member may differ from both that of the source and that of the patch
      */
     record Merged(byte[] source, boolean changed, boolean nested) {}
 
@@ -24,52 +24,64 @@ final class SourceMerger {
     private boolean nested;
     private boolean changed;
 
+    /** Two spellings of a path first differ in a pair of merged objects, where one of them has a dotted key. */
+    private boolean hasDottedKey;
+
     private SourceMerger(int capacity) {
         output = new ByteArrayBuilder(capacity);
     }
 
-    /** Both arguments must be well-formed JSON objects without duplicate keys. */
-    static Merged mergeSource(byte[] source, byte[] patch) {
+    /** {@code source} and {@code patch} must be well-formed JSON objects without duplicate keys. */
+    static Merged mergeSource(byte[] source, byte[] patch, MappedPath rootPath) {
         SourceMerger merger = new SourceMerger(source.length + patch.length);
-        merger.mergeObject(source, 0, patch, 0);
-        return new Merged(merger.output.toByteArray(), merger.changed, merger.nested);
+        merger.mergeObject(source, 0, patch, 0, rootPath);
+        byte[] merged = merger.output.toByteArray();
+        byte[] resolved =
+                merger.hasDottedKey ? DottedPathResolver.resolvePaths(merged, source, patch, rootPath) : merged;
+        if (Arrays.equals(resolved, merged)) {
+            return new Merged(merged, merger.changed, merger.nested);
+        }
+        return new Merged(
+                resolved, !haveEqualValues(JsonMembers.wrapRoot(source), JsonMembers.wrapRoot(resolved)), true);
     }
 
-    private void mergeObject(byte[] source, int sourceOffset, byte[] patch, int patchOffset) {
-        Map<String, Member> patchMembers = new LinkedHashMap<>();
-        JsonMembers.splitObject(patch, patchOffset).forEach(member -> patchMembers.put(member.name(), member));
+    private void mergeObject(byte[] source, int sourceOffset, byte[] patch, int patchOffset, MappedPath path) {
+        Map<String, Member> patchMembers = JsonMembers.indexObject(patch, patchOffset);
         output.write('{');
         int emptySize = output.size();
         for (Member member : JsonMembers.splitObject(source, sourceOffset)) {
             writeName(member, emptySize);
             Member replacement = patchMembers.remove(member.name());
             if (replacement == null) {
-                writeValue(member);
-            } else if (member.isObject() && replacement.isObject()) {
-                nested = true;
-                mergeObject(source, member.valueStart(), patch, replacement.valueStart());
+                member.writeValue(output);
             } else {
-                changed = changed || !haveEqualValues(member, replacement);
-                writeValue(replacement);
+                mergeValue(member, replacement, path);
             }
         }
         for (Member addition : patchMembers.values()) {
             changed = true;
             writeName(addition, emptySize);
-            writeValue(addition);
+            addition.writeValue(output);
         }
         output.write('}');
     }
 
-    private void writeName(Member member, int emptySize) {
-        if (output.size() > emptySize) {
-            output.write(',');
+    private void mergeValue(Member member, Member replacement, MappedPath parentPath) {
+        if (member.isObject() && replacement.isObject()) {
+            MappedPath path = parentPath.resolveChild(member.name());
+            if (path.getKind() != MappedPath.Kind.FIELD) {
+                nested = true;
+                mergeObject(member.json(), member.valueStart(), replacement.json(), replacement.valueStart(), path);
+                return;
+            }
         }
-        output.write(member.json(), member.start(), member.valueStart() - member.start());
+        changed = changed || !haveEqualValues(member, replacement);
+        replacement.writeValue(output);
     }
 
-    private void writeValue(Member member) {
-        output.write(member.json(), member.valueStart(), member.end() - member.valueStart());
+    private void writeName(Member member, int emptySize) {
+        hasDottedKey |= member.name().indexOf('.') >= 0;
+        member.writeName(output, emptySize);
     }
 
     private static boolean haveEqualValues(Member first, Member second) {

@@ -112,7 +112,7 @@ class RebuildTest {
         assertThat(home.call(new WriteRequest(List.of(
                                 Writes.createUpdate("old", "{'doc':{'other':1}}"),
                                 Writes.createIndexWrite("new", "{'point':{'geohash':'u'}}"),
-                                Writes.createUpdate("new", "{'doc':{'point':{'lat':1,'lon':2}}}"),
+                                Writes.createUpdate("new", "{'doc':{'point':{'lat':1}}}"),
                                 Writes.createUpdate("new", "{'doc':{'count':'many'}}"),
                                 Writes.createUpdate("new", "{'doc':{'count':1}}"))))
                         .results())

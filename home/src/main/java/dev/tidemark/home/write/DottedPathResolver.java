@@ -1,0 +1,147 @@
+package dev.tidemark.home.write;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import tools.jackson.core.util.ByteArrayBuilder;
+
+/**
+ * Completes a merge by literal keys: it removes each stored value that the patch replaces under another spelling of its path.
+ * The new value moves to the stored key, so that readers of the source find it there. Values of the patch never replace each other.
+ */
+final class DottedPathResolver {
+    /**
+     * A member whose key has been consumed up to {@code offset}.
+     *
+     * @param replaced whether the patch has a value for a prefix of the member's path
+     */
+    private record Cursor(MergedMember member, int offset, boolean replaced) {
+        boolean isAtEnd() {
+            return offset > member.getName().length();
+        }
+    }
+
+    /** The members whose keys end at {@code path} or continue below it. */
+    private record PathGroup(MappedPath path, List<Cursor> cursors) {}
+
+    /** Replaces recursion, because no limit on nesting applies to the dots in a key. */
+    private final Queue<PathGroup> pendingGroups = new ArrayDeque<>();
+
+    private DottedPathResolver() {}
+
+    /** {@code merged} is the result of merging {@code patch} into {@code source} by literal keys. */
+    static byte[] resolvePaths(byte[] merged, byte[] source, byte[] patch, MappedPath rootPath) {
+        MergedMember root = MergedMember.createRoot(merged, source, patch);
+        DottedPathResolver resolver = new DottedPathResolver();
+        List<Cursor> cursors = new ArrayList<>();
+        addChildCursors(root, false, cursors);
+        resolver.enqueueGroups(rootPath, cursors);
+        while (!resolver.pendingGroups.isEmpty()) {
+            PathGroup group = resolver.pendingGroups.remove();
+            resolver.enqueueGroups(group.path(), resolveGroup(group));
+        }
+        ByteArrayBuilder output = new ByteArrayBuilder(merged.length);
+        root.writeValue(output);
+        return output.toByteArray();
+    }
+
+    /** Groups {@code cursors} by the next segment of their keys, and enqueues the groups to which both sides contribute. */
+    private void enqueueGroups(MappedPath parent, List<Cursor> cursors) {
+        Map<String, List<Cursor>> cursorsBySegment = new HashMap<>();
+        for (Cursor cursor : cursors) {
+            MergedMember member = cursor.member();
+            if (cursor.replaced() && !member.isInPatch()) {
+                member.removeMember();
+                continue;
+            }
+            int dotIndex = member.getName().indexOf('.', cursor.offset());
+            int end = dotIndex < 0 ? member.getName().length() : dotIndex;
+            cursorsBySegment
+                    .computeIfAbsent(member.getName().substring(cursor.offset(), end), _ -> new ArrayList<>(2))
+                    .add(new Cursor(member, end + 1, cursor.replaced()));
+        }
+        cursorsBySegment.forEach((segment, group) -> {
+            if (group.stream().anyMatch(cursor -> cursor.member().isInPatch())
+                    && group.stream().anyMatch(cursor -> cursor.member().isInSource())) {
+                pendingGroups.add(new PathGroup(parent.resolveChild(segment), group));
+            }
+        });
+    }
+
+    /** Applies the patch at the path of {@code group}, and returns the cursors below that path. */
+    private static List<Cursor> resolveGroup(PathGroup group) {
+        boolean isField = group.path().getKind() == MappedPath.Kind.FIELD;
+        List<Cursor> longerKeys = new ArrayList<>();
+        List<MergedMember> storedValues = new ArrayList<>();
+        List<MergedMember> patchValues = new ArrayList<>();
+        List<Cursor> patchObjects = new ArrayList<>();
+        for (Cursor cursor : group.cursors()) {
+            MergedMember member = cursor.member();
+            if (!cursor.isAtEnd()) {
+                longerKeys.add(cursor);
+            } else if (!member.isInPatch()) {
+                storedValues.add(member);
+            } else if (member.isObject() && !isField) {
+                patchObjects.add(cursor);
+            } else {
+                patchValues.add(member);
+            }
+        }
+
+        List<Cursor> descendants = new ArrayList<>();
+        // No mapping accepts a scalar beside a longer key, so unmapped keys such as "v1" and "v1.1" are independent.
+        boolean replacesLongerKeys = patchValues.stream()
+                .anyMatch(value -> group.path().getKind() != MappedPath.Kind.UNMAPPED || value.representsObject());
+        for (Cursor cursor : longerKeys) {
+            descendants.add(new Cursor(cursor.member(), cursor.offset(), cursor.replaced() || replacesLongerKeys));
+        }
+        if (patchValues.isEmpty()) {
+            for (MergedMember stored : storedValues) {
+                if (!stored.isObject() && !patchObjects.isEmpty()) {
+                    stored.removeMember();
+                } else if (!isField) {
+                    addChildCursors(stored, false, descendants);
+                }
+            }
+        } else {
+            replaceValues(storedValues, patchValues);
+        }
+        boolean hasStoredObject = group.cursors().stream()
+                .anyMatch(cursor -> cursor.member().isInSource()
+                        && (!cursor.isAtEnd() || cursor.member().isObject()));
+        for (Cursor cursor : patchObjects) {
+            MergedMember object = cursor.member();
+            if (hasStoredObject && !object.isInSource() && object.listChildren().isEmpty()) {
+                object.removeMember();
+            }
+            addChildCursors(object, cursor.replaced() || !patchValues.isEmpty(), descendants);
+        }
+        return descendants;
+    }
+
+    private static void replaceValues(List<MergedMember> storedValues, List<MergedMember> patchValues) {
+        Queue<MergedMember> additions = new ArrayDeque<>(patchValues);
+        additions.removeIf(MergedMember::isInSource);
+        for (MergedMember stored : storedValues) {
+            if (additions.isEmpty() || stored.isInArray()) {
+                stored.removeMember();
+            } else {
+                stored.moveValueFrom(additions.remove());
+            }
+        }
+    }
+
+    /** The objects in an array have the array's path. */
+    private static void addChildCursors(MergedMember parent, boolean replaced, List<Cursor> cursors) {
+        for (MergedMember child : parent.listChildren()) {
+            if (parent.isArray()) {
+                addChildCursors(child, replaced, cursors);
+            } else {
+                cursors.add(new Cursor(child, 0, replaced));
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tidemark.home.write;
+
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.Mapping;
+import dev.tidemark.core.mapping.Schema;
+import java.util.List;
+
+/** A path in a source, and what the generations in use map it as. Immutable. */
+final class MappedPath {
+    enum Kind {
+        UNMAPPED,
+        OBJECT,
+        /** At least one generation maps the path as a field, such as a geo point. */
+        FIELD
+    }
+
+    static final MappedPath UNMAPPED = new MappedPath(List.of(), "", Kind.UNMAPPED);
+
+    private final List<Schema> schemas;
+    private final String childPrefix;
+    private final Kind kind;
+
+    private MappedPath(List<Schema> schemas, String childPrefix, Kind kind) {
+        this.schemas = schemas;
+        this.childPrefix = childPrefix;
+        this.kind = kind;
+    }
+
+    static MappedPath createRoot(List<Schema> schemas) {
+        return new MappedPath(schemas, "", Kind.OBJECT);
+    }
+
+    Kind getKind() {
+        return kind;
+    }
+
+    /** Returns the path of the member {@code name}, which may be dotted. */
+    MappedPath resolveChild(String name) {
+        String path = childPrefix + name;
+        Kind childKind = Kind.UNMAPPED;
+        for (Schema schema : schemas) {
+            Mapping mapping = schema.findMapping(path);
+            if (mapping != null && childKind != Kind.FIELD) {
+                childKind = mapping instanceof FieldMapping ? Kind.FIELD : Kind.OBJECT;
+            }
+        }
+        return childKind == Kind.UNMAPPED ? UNMAPPED : new MappedPath(schemas, path + ".", childKind);
+    }
+}

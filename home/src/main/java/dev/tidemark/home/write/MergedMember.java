@@ -1,0 +1,142 @@
+package dev.tidemark.home.write;
+
+import dev.tidemark.home.write.JsonMembers.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.util.ByteArrayBuilder;
+
+/**
+ * An editable member, or array element, of a source that was merged by literal keys. It knows which side it came from. Its value
+ * is split on demand, and keeps its bytes unless it is edited.
+ */
+final class MergedMember {
+    private final Member member;
+    private final @Nullable Member stored;
+    private final @Nullable Member patched;
+    private final boolean inArray;
+    private @Nullable List<MergedMember> children;
+    private Member value;
+    private boolean removed;
+
+    /** {@code stored} and {@code patched} are the members that the same keys select in the old source and in the patch. */
+    private MergedMember(Member member, @Nullable Member stored, @Nullable Member patched, boolean inArray) {
+        this.member = member;
+        this.stored = stored;
+        this.patched = patched;
+        this.inArray = inArray;
+        value = member;
+    }
+
+    static MergedMember createRoot(byte[] merged, byte[] source, byte[] patch) {
+        return new MergedMember(
+                JsonMembers.wrapRoot(merged), JsonMembers.wrapRoot(source), JsonMembers.wrapRoot(patch), false);
+    }
+
+    String getName() {
+        return member.name();
+    }
+
+    boolean isInSource() {
+        return stored != null;
+    }
+
+    boolean isInPatch() {
+        return patched != null;
+    }
+
+    boolean isInArray() {
+        return inArray;
+    }
+
+    boolean isObject() {
+        return value.isObject();
+    }
+
+    boolean isArray() {
+        return value.isArray();
+    }
+
+    /** Returns whether the value, or its elements if it is an array, include an object or nothing but nulls. */
+    boolean representsObject() {
+        return streamElements().anyMatch(Member::isObject) || streamElements().allMatch(Member::isNull);
+    }
+
+    private Stream<Member> streamElements() {
+        return isArray() ? listChildren().stream().flatMap(MergedMember::streamElements) : Stream.of(value);
+    }
+
+    /** Returns the members of an object, the elements of an array, or nothing for a scalar. */
+    List<MergedMember> listChildren() {
+        if (children == null && isObject()) {
+            Map<String, Member> storedMembers = indexMembers(stored);
+            Map<String, Member> patchedMembers = indexMembers(patched);
+            children = JsonMembers.splitObject(value.json(), value.valueStart()).stream()
+                    .map(child -> new MergedMember(
+                            child, storedMembers.get(child.name()), patchedMembers.get(child.name()), inArray))
+                    .toList();
+        } else if (children == null && isArray()) {
+            children = JsonMembers.splitArray(value.json(), value.valueStart()).stream()
+                    .map(element -> isInPatch()
+                            ? new MergedMember(element, null, element, true)
+                            : new MergedMember(element, element, null, true))
+                    .toList();
+        }
+        return children == null ? List.of() : children;
+    }
+
+    private static Map<String, Member> indexMembers(@Nullable Member parent) {
+        return parent != null && parent.isObject()
+                ? JsonMembers.indexObject(parent.json(), parent.valueStart())
+                : Map.of();
+    }
+
+    void removeMember() {
+        removed = true;
+    }
+
+    /** Replaces this member's value by that of {@code origin}, and removes {@code origin}. */
+    void moveValueFrom(MergedMember origin) {
+        value = origin.value;
+        children = null;
+        origin.removeMember();
+    }
+
+    /** An object that has lost all its members is omitted too. */
+    private boolean isOmitted() {
+        return removed
+                || (isObject()
+                        && children != null
+                        && !children.isEmpty()
+                        && children.stream().allMatch(MergedMember::isOmitted));
+    }
+
+    private boolean hasEditedDescendant() {
+        if (children != null) {
+            for (MergedMember child : children) {
+                if (child.removed || !child.value.equals(child.member) || child.hasEditedDescendant()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    void writeValue(ByteArrayBuilder output) {
+        if (!hasEditedDescendant()) {
+            value.writeValue(output);
+            return;
+        }
+        output.write(isArray() ? '[' : '{');
+        int emptySize = output.size();
+        for (MergedMember child : listChildren()) {
+            // The elements of an array keep their indexes.
+            if (isArray() || !child.isOmitted()) {
+                child.member.writeName(output, emptySize);
+                child.writeValue(output);
+            }
+        }
+        output.write(isArray() ? ']' : '}');
+    }
+}
