@@ -1,8 +1,8 @@
 package dev.tidemark.home.write;
 
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.Mapping;
-import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.Mapping;
+import dev.tidemark.mapping.Schema;
 import java.util.List;
 
 /** A path in a source, and what the generations in use map it as. Immutable. */

@@ -7,8 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.home.api.BeginRebuildRequest;
-import dev.tidemark.home.api.WriteResult.Outcome;
+import dev.tidemark.protocol.home.BeginRebuildRequest;
+import dev.tidemark.protocol.home.WriteResult.Outcome;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.mapping.Layouts;
-import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.mapping.Layouts;
+import dev.tidemark.mapping.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
