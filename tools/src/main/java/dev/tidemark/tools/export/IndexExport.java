@@ -67,9 +67,7 @@ public final class IndexExport {
         this.log = log;
         RegionHistory readPoint = fetchHistory(gateway);
         readPointSeqNo = readPoint.watermark();
-        RegionHistory localEnd = new RelayDeletes(gateway, readPoint, 0).findLogEnd(readPoint.relays(), log);
-        // Regions with one watermark can hold different numbers of records after it.
-        region = new RelayDeletes(gateway, localEnd, 0).findLogEnd(readPoint.remoteRelays(), log);
+        region = new RelayDeletes(gateway, readPoint, 0).findLogEnd(log);
         History history = new History(region.epochs());
         Catalog backupCatalog = backup.readCatalog();
         sharedBackupSeqNo =

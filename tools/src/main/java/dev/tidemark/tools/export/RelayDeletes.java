@@ -38,11 +38,15 @@ final class RelayDeletes {
     }
 
     /**
-     * Returns the region with the position and the epochs at the end of the longest log that continues it, and with each candidate that answers.
+     * Returns the region with the position and the epochs at the end of the longest log that continues it with records that
+     * home may have lost, and with each relay of any region that answers. Fails if two such logs contradict each other.
      *
-     * @param log receives a message if some of {@code candidates} do not answer
+     * @param log receives a message if some relays do not answer
      */
-    RegionHistory findLogEnd(List<String> candidates, Consumer<String> log) throws IOException {
+    RegionHistory findLogEnd(Consumer<String> log) throws IOException {
+        // Regions with one watermark can hold different numbers of records after it.
+        List<String> candidates = Stream.concat(region.relays().stream(), region.remoteRelays().stream())
+                .toList();
         RestResponse[] responses = new RestResponse[candidates.size()];
         ParallelTasks.runAll(
                 responses.length,
@@ -50,6 +54,7 @@ final class RelayDeletes {
                 index -> responses[index] = requestPage(candidates.get(index), region.watermark(), false));
         long endSeqNo = region.watermark();
         List<History.Epoch> endEpochs = region.epochs();
+        String endRelay = null;
         Set<String> sourceRelays = new LinkedHashSet<>(relays);
         List<String> failedRelays = new ArrayList<>();
         for (int index = 0; index < responses.length; index++) {
@@ -60,7 +65,16 @@ final class RelayDeletes {
             // A shorter log may have the records of a gap in the longest one.
             sourceRelays.add(candidates.get(index));
             DeletePage page = parsePage(responses[index]);
-            if (page != null && page.headSeqNo() > endSeqNo) {
+            if (page == null || followsRecoveredHome(page)) {
+                continue;
+            }
+            if (new History(endEpochs).conflictsWith(endSeqNo, new History(page.epochs()), page.headSeqNo())) {
+                throw new IOException("the relays [" + endRelay + "] and [" + candidates.get(index)
+                        + "] hold different histories after seq_no " + region.watermark()
+                        + "; start home, and export from a region that 'status' shows in the state mismatch");
+            }
+            if (page.headSeqNo() > endSeqNo) {
+                endRelay = candidates.get(index);
                 endSeqNo = page.headSeqNo();
                 endEpochs = page.epochs();
             }
@@ -78,6 +92,15 @@ final class RelayDeletes {
                 region.remoteRelays(),
                 region.indexes(),
                 region.changesByIndexId());
+    }
+
+    /** A region that ends before two histories part is a prefix of both, so its own epochs exclude neither. */
+    private boolean followsRecoveredHome(DeletePage page) {
+        History history = new History(page.epochs());
+        return history.findRestoreSeqNo(page.headSeqNo()) > region.watermark()
+                || (region.homeEpochs() != null
+                        && history.findCommonSeqNo(page.headSeqNo(), new History(region.homeEpochs()))
+                                == page.headSeqNo());
     }
 
     /** Passes the records through {@code lastSeqNo} to {@code consumer}. Returns the last position that no log has, or 0. */

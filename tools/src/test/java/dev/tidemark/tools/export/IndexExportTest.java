@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +61,8 @@ class IndexExportTest {
 
     /** Replaces the default records of a relay after the read point. */
     private final Map<String, DeletePage> tailPagesByRelay = new HashMap<>();
+
+    private @Nullable History homeHistory;
 
     @BeforeAll
     static void createBackup(@TempDir Path storeDirectory) {
@@ -110,9 +113,54 @@ class IndexExportTest {
                 .hasMessageContainingAll("watermark 10 and seq_no 15", "--allow-missing-deletes");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"eu-1", "us-1"})
+    void ignoresALongerLogOfTheRestoredHistory(String restoredRelay) throws IOException {
+        long restoreSeqNo = READ_POINT_SEQ_NO + 1;
+        setDivergentLogs(restoredRelay, HISTORY.appendEpoch(8, restoreSeqNo).appendEpoch(8, restoreSeqNo + 1));
+
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())))
+                .filteredOn(line -> line.endsWith("'_source':null}"))
+                .containsExactly("{'_id':'lost','_version':2,'_source':null}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"eu-1", "us-1"})
+    void ignoresALongerLogThatFollowsHome(String followingRelay) throws IOException {
+        homeHistory = HISTORY.appendEpoch(8, READ_POINT_SEQ_NO + 1);
+        setDivergentLogs(followingRelay, homeHistory);
+
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())))
+                .filteredOn(line -> line.endsWith("'_source':null}"))
+                .containsExactly("{'_id':'lost','_version':2,'_source':null}");
+    }
+
+    @Test
+    void failsIfTwoLogsDivergeAndEitherMayBeTheLostOne() {
+        setDivergentLogs("us-1", HISTORY.appendEpoch(8, READ_POINT_SEQ_NO + 1));
+
+        assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
+                .hasMessageContainingAll("[eu-1]", "[us-1]", "different histories");
+    }
+
+    /** Gives {@code recoveredRelay} a log of {@code recoveredHistory}, and the other relay a shorter one of the lost history. */
+    private void setDivergentLogs(String recoveredRelay, History recoveredHistory) {
+        for (String relay : List.of("eu-1", "us-1")) {
+            tailPagesByRelay.put(
+                    relay,
+                    relay.equals(recoveredRelay)
+                            ? createTailPage(recoveredHistory, READ_POINT_SEQ_NO, HEAD_SEQ_NO + 10, "recovered")
+                            : createTailPage(READ_POINT_SEQ_NO, HEAD_SEQ_NO, "lost"));
+        }
+    }
+
     private static DeletePage createTailPage(long afterSeqNo, long headSeqNo, String deletedId) {
+        return createTailPage(HISTORY, afterSeqNo, headSeqNo, deletedId);
+    }
+
+    private static DeletePage createTailPage(History history, long afterSeqNo, long headSeqNo, String deletedId) {
         var delete = new DocumentRecord.Delete(headSeqNo, INDEX_ID, deletedId, 2);
-        return new DeletePage(HISTORY.epochs(), afterSeqNo, headSeqNo, headSeqNo, List.of(delete), List.of());
+        return new DeletePage(history.epochs(), afterSeqNo, headSeqNo, headSeqNo, List.of(delete), List.of());
     }
 
     @Test
@@ -173,15 +221,18 @@ class IndexExportTest {
                         "eu",
                         READ_POINT_SEQ_NO,
                         HISTORY.epochs(),
-                        null,
+                        homeHistory == null ? null : homeHistory.epochs(),
                         List.of("eu-1"),
                         List.of("us-1"),
                         List.of(createIndex(INDEX_ID, List.of())),
                         Map.of());
-            case "/_history/eu-1/indexes", "/_history/us-1/indexes" ->
-                new PastIndexes(
-                        HISTORY.epochs(),
-                        hasTail && uri.getQuery().equals("at=" + HEAD_SEQ_NO) ? List.of(headIndex) : null);
+            case "/_history/eu-1/indexes", "/_history/us-1/indexes" -> {
+                DeletePage tail = tailPagesByRelay.getOrDefault(
+                        uri.getPath().split("/", -1)[2],
+                        createLogPage("after=" + READ_POINT_SEQ_NO, headIndex.id(), hasTail));
+                yield new PastIndexes(
+                        tail.epochs(), uri.getQuery().equals("at=" + tail.headSeqNo()) ? List.of(headIndex) : null);
+            }
             case "/_history/eu-1/deletes", "/_history/us-1/deletes" -> {
                 DeletePage page = createLogPage(uri.getQuery(), headIndex.id(), hasTail);
                 long afterSeqNo = Long.parseLong(uri.getQuery().replaceAll(".*after=(\\d+).*", "$1"));
