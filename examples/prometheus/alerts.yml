@@ -36,6 +36,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The history of home conflicts with that of region {{ $labels.region }}, which serves its old state."
+      - alert: TidemarkWriteHold
+        expr: max(tidemark_home_write_hold) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The restored home refuses writes until its exports are loaded, or until 'tidemark resume-writes'."
       - alert: TidemarkRebuildFailed
         expr: max by (index) (tidemark_rebuild_state{state="failed"}) == 1
         labels: {severity: warning}

@@ -38,7 +38,7 @@ def reproduce() -> list[str]:
         kill_nodes(cluster, LOG_NODES)
         for node in LOG_NODES:
             shutil.rmtree(cluster.directory / "data" / node)
-        run_parallel(lambda node: restore_node(cluster, backup_directory, node), LOG_NODES)
+        run_parallel(lambda node: restore_node(cluster, backup_directory, node, "--skip-exports"), LOG_NODES)
         start_nodes(cluster, LOG_NODES)
         wait_for_green(url)
         time.sleep(2)

@@ -41,7 +41,7 @@ def reproduce() -> list[str]:
             kill_nodes(cluster, LOG_NODES)
             for node in LOG_NODES:
                 shutil.rmtree(get_data_directory(cluster, node))
-            run_parallel(lambda node: restore_node(cluster, backup_directory, node), LOG_NODES)
+            run_parallel(lambda node: restore_node(cluster, backup_directory, node, "--skip-exports"), LOG_NODES)
             start_nodes(cluster, LOG_NODES)
             require_condition(is_saved(wait_for_saved_write([url], 60)), "the restored home saves no write")
             for node in [] if IS_CONTROL else REPLACEMENTS.values():

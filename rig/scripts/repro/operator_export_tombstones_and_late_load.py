@@ -38,7 +38,7 @@ def reproduce() -> list[str]:
         refresh_region(url)
         expected_sources = read_sources(url, "listings")
 
-        restore_home(cluster, backup_directory)
+        restore_home(cluster, backup_directory, "--skip-exports")
         if not wait_for_mismatch(url, "us-east"):
             raise RuntimeError("the region reports no history mismatch")
         export_file = cluster.directory / "listings.ndjson"

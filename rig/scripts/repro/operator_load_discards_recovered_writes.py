@@ -49,7 +49,7 @@ def reproduce() -> list[str]:
             write_bulk(url, name, {"later": {"status": "available"}})
         refresh_region(url)
 
-        restore_home(cluster, backup_directory)
+        restore_home(cluster, backup_directory, "--skip-exports")
         if not wait_for_mismatch(url, "us-east"):
             raise RuntimeError("the region reports no history mismatch")
         for name in RECOVERED_WRITES:

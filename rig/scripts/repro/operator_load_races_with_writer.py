@@ -62,7 +62,7 @@ def reproduce() -> list[str]:
             write_bulk(url, name, {"exported": {"status": "available"}})
         refresh_region(url)
 
-        restore_home(cluster, backup_directory)
+        restore_home(cluster, backup_directory, "--skip-exports")
         if not wait_for_mismatch(url, "us-east"):
             raise RuntimeError("the region reports no history mismatch")
         for name in NAMES_BY_REQUEST.values():

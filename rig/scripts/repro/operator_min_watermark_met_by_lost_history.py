@@ -48,7 +48,7 @@ def reproduce() -> list[str]:
             run_reseed(url)
         if "--restore" in sys.argv:
             backup_directory = create_backup(cluster)
-            restore_home(cluster, backup_directory)
+            restore_home(cluster, backup_directory, "--skip-exports")
             write_bulk(url, "listings", {"third": {"price": 1}})
             refresh_region(region_url)
         config_file = cluster.directory / "cluster.yaml"

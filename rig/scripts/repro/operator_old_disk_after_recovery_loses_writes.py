@@ -72,7 +72,7 @@ def reproduce() -> list[str]:
         write_documents(url, "first")
         if "--restore" in sys.argv:
             backup_directory = create_backup(cluster)
-            restore_home(cluster, backup_directory)
+            restore_home(cluster, backup_directory, "--skip-exports")
         else:
             kill_nodes(cluster, [survivor])
         write_documents(url, "abandoned")
@@ -81,7 +81,7 @@ def reproduce() -> list[str]:
         replace_directory(get_log_directory(cluster, old_disk_node), old_disk)
         kill_nodes(cluster, [lost_node, survivor] if "--restore" in sys.argv else [lost_node])
         if "--restore" in sys.argv:
-            run_parallel(lambda node: restore_node(cluster, backup_directory, node), LOG_NODES)
+            run_parallel(lambda node: restore_node(cluster, backup_directory, node, "--skip-exports"), LOG_NODES)
         else:
             for node in (old_disk_node, lost_node):
                 replace_directory(get_log_directory(cluster, survivor), get_log_directory(cluster, node))

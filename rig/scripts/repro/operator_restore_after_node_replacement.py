@@ -43,7 +43,7 @@ def reproduce() -> list[str]:
         kill_nodes(cluster, [NEW_NODE, *LOG_NODES[1:]])
         restored_nodes = [NEW_NODE if IS_CONTROL else OLD_NODE, *LOG_NODES[1:]]
         shutil.rmtree(cluster.directory / "data" / restored_nodes[0])
-        run_parallel(lambda node: restore_node(cluster, backup_directory, node), restored_nodes)
+        run_parallel(lambda node: restore_node(cluster, backup_directory, node, "--skip-exports"), restored_nodes)
         start_nodes(cluster, restored_nodes)
         log_step(f"restored and started {restored_nodes}")
 

@@ -33,7 +33,7 @@ def reproduce() -> list[str]:
         backup_directory = create_backup(cluster)
         write_bulk(url, "listings", {"lost": {"price": 1}})
         refresh_region(url)
-        restore_home(cluster, backup_directory)
+        restore_home(cluster, backup_directory, "--skip-exports")
         wait_for_mismatch(url, "us-east")
         run_reseed(url)
         if not IS_CONTROL:
@@ -42,7 +42,7 @@ def reproduce() -> list[str]:
 
         kill_nodes(cluster, LOG_NODES + ([] if IS_CONTROL else [NEW_NODE]))
         shutil.rmtree(cluster.directory / "data" / OLD_NODE)
-        run_parallel(lambda node: restore_node(cluster, backup_directory, node), LOG_NODES)
+        run_parallel(lambda node: restore_node(cluster, backup_directory, node, "--skip-exports"), LOG_NODES)
         start_nodes(cluster, LOG_NODES)
         document_url = f"{url}/listings/_doc/restored"
         if not wait_until(lambda: send_request("PUT", f"{document_url}?timeout=5s", {}).status in (200, 201), 45, 1):

@@ -143,10 +143,10 @@ def restore_node(cluster: Cluster, backup_directory: Path, node: str, *options: 
     )
 
 
-def restore_home(cluster: Cluster, backup_directory: Path, nodes: list[str] = LOG_NODES) -> None:
+def restore_home(cluster: Cluster, backup_directory: Path, *options: str, nodes: list[str] = LOG_NODES) -> None:
     """Runs steps 1 to 3 of docs/backup.md#restore, and returns once home has a leader."""
     kill_nodes(cluster, nodes)
-    run_parallel(lambda node: restore_node(cluster, backup_directory, node), nodes)
+    run_parallel(lambda node: restore_node(cluster, backup_directory, node, *options), nodes)
     start_nodes(cluster, nodes)
     log_step(f"restored home has the leader {wait_for_leader(cluster.get_url())}")
 

@@ -35,7 +35,7 @@ def reproduce() -> list[str]:
         if not IS_CONTROL:
             kill_nodes(cluster, [DEAD_RELAY])
         backup_directory = create_backup(cluster)
-        restore_home(cluster, backup_directory)
+        restore_home(cluster, backup_directory, "--skip-exports")
         write_bulk(url, "listings", {"sold": None})
 
         def has_delete() -> bool:

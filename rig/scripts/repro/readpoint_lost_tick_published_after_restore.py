@@ -54,7 +54,7 @@ def reproduce() -> list[str]:
             cluster.kill_node(node)
         for node in HOME_NODES:
             shutil.rmtree(cluster.directory / "data" / node)
-            restore_node(cluster, backup_directory, node)
+            restore_node(cluster, backup_directory, node, "--skip-exports")
 
         replace_cuts(cluster, [LEADING_RELAY, *[INDEX_NODE] * HAS_PROPOSAL])
         time.sleep(5)

@@ -244,6 +244,9 @@ final class LoadCommand implements Callable<Integer> {
         refreshIndex(target);
         if (export != null) {
             export.finishIndex();
+            if (upload.getTotals().rejectedCount() == 0) {
+                export.reportCompleteLoad();
+            }
         }
         return upload.getTotals().rejectedCount();
     }

@@ -45,6 +45,12 @@ final class RestoreCommand implements Callable<Integer> {
                 names = "--replace-topology",
                 description = "Takes the cluster's nodes from cluster.yaml, instead of the backup.")
         boolean replaceTopology;
+
+        @Option(
+                names = "--skip-exports",
+                description =
+                        "Lets home accept writes at once, instead of after the exports are loaded. Pass it on every log node or on none.")
+        boolean skipExports;
     }
 
     @Spec
@@ -96,7 +102,8 @@ final class RestoreCommand implements Callable<Integer> {
             }
             IOUtils.rm(partial);
             try {
-                long seqNo = new LogNodeRestore(backup, config, target.replaceTopology).writeDirectory(node, partial);
+                long seqNo = new LogNodeRestore(backup, config, target.replaceTopology, !target.skipExports)
+                        .writeDirectory(node, partial);
                 if (Files.exists(directory)) {
                     Path replaced = directory.resolveSibling(
                             Role.LOG + ".replaced-" + Instant.now().toEpochMilli());
@@ -106,6 +113,10 @@ final class RestoreCommand implements Callable<Integer> {
                 Files.move(partial, directory, StandardCopyOption.ATOMIC_MOVE);
                 FileDisk.syncDirectory(target.dataDirectory);
                 output.println("restored " + BackupCommand.describeBackup(backup));
+                if (!target.skipExports) {
+                    output.println(
+                            "home will hold writes until 'tidemark load' has loaded the export of each index, or until 'tidemark resume-writes'");
+                }
                 output.println("log node [" + node.name() + "] continues after seq_no " + seqNo);
             } finally {
                 IOUtils.rm(partial);

@@ -57,6 +57,15 @@ final class StatusCommand implements Callable<Integer> {
                 output.printf(
                         "%nA region in the state mismatch serves another history than home's until a re-seed is complete; see docs/backup.md.%n");
             }
+            JsonNode hold = replication.path("write_hold");
+            if (hold.isObject()) {
+                output.printf("%nwrite hold: %s%n", hold.required("reason").asString());
+                output.println(LiveDisplay.escapeControls(
+                        hold.required("loaded").isEmpty()
+                                ? "no export is loaded"
+                                : "loaded exports: " + hold.required("loaded") + ", pending: "
+                                        + hold.required("pending")));
+            }
         }
         return ExitCode.OK;
     }

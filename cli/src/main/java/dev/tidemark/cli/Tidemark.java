@@ -39,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RestoreCommand.class,
             ExportCommand.class,
             ReseedCommand.class,
+            ResumeWritesCommand.class,
         })
 public final class Tidemark {
     private Tidemark() {}

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** Loses home's log in three ways, on one cluster, and follows the documented procedure after each. */
+/** Loses home's log in several ways, on one cluster, and follows the documented procedure after each. */
 class BackupIT {
     private static final String REMOTE = "us-west";
     private static final String ONE_SHARD = "{\"settings\": {\"number_of_shards\": 1}}";
@@ -112,6 +112,7 @@ class BackupIT {
 
         checkMismatch(HOME, "items", lost);
         checkMismatch(REMOTE, "items", lost);
+        runCommand(0, "resume-writes", "--url", getUrl(), "--skip-exports");
         assertThat(putDocument(expected, "items", "after-restore")).isGreaterThan(lost.watermark());
         checkRefusedFreshness("items");
 
@@ -139,6 +140,63 @@ class BackupIT {
                 .contains("\"cost\":1");
         assertThat(send(HOME, "GET", "/exported/_doc/deleted", "").status()).isEqualTo(404);
         assertThat(send(HOME, "GET", "/exported/_doc/kept", "").status()).isEqualTo(200);
+    }
+
+    @Test
+    void holdsWritesUntilEveryExportIsLoaded() throws IOException {
+        for (String index : cluster.execute(HOME, "GET", "/_alias", "").propertyNames()) {
+            cluster.execute(HOME, "DELETE", "/" + index, "");
+        }
+        cluster.createIndex("offers", ONE_SHARD);
+        cluster.execute(HOME, "PUT", "/offers/_alias/market", "");
+        cluster.execute(HOME, "PUT", "/offers/_doc/sold", "{}");
+        Path backup = processes.getDirectory().resolve("held-backup");
+        runCommand(0, "backup", "--url", getUrl(), "--to", backup);
+        cluster.execute(HOME, "DELETE", "/offers/_doc/sold", "");
+        cluster.createIndex("successor", ONE_SHARD);
+        cluster.execute(HOME, "DELETE", "/offers/_alias/market", "");
+        cluster.execute(HOME, "PUT", "/successor/_alias/market", "");
+        View lost = readCurrentView(HOME, "offers");
+        readCurrentView(REMOTE, "offers");
+        logNodes.forEach(processes::killNode);
+        logNodes.forEach(node -> restoreNode(0, backup, node, "--replace"));
+        logNodes.forEach(node -> processes.startNode(node, false));
+        checkMismatch(HOME, "offers", lost);
+
+        checkWritesHeld();
+        List.of("offers", "successor").forEach(index -> exportIndex(0, backup, index));
+        runCommand(0, "reseed", "--url", getUrl(), "--discard-region-data");
+        processes.awaitGreen(TestCluster.TIMEOUT);
+        assertThat(cluster.execute(REMOTE, "GET", "/_cluster/health", "")
+                        .required("warnings")
+                        .toString())
+                .contains("holds writes");
+
+        assertThat(loadExport(0, "offers")).contains("holds writes until the exports of [\"successor\"]");
+        Path corruptFile = processes.getDirectory().resolve("corrupt.ndjson");
+        Files.writeString(corruptFile, Files.readString(corruptFile.resolveSibling("successor.ndjson")) + "{\"_id\":");
+        assertThat(runCommand(1, "load", "--url", getUrl(), "--index", "successor", corruptFile))
+                .contains("1 rejected");
+        assertThat(runCommand(0, "status", "--url", getUrl())).contains("pending: [\"successor\"]");
+        checkWritesHeld();
+
+        assertThat(loadExport(0, "successor")).contains("home accepts writes again");
+        assertThat(readCurrentView(REMOTE, "offers").seqNosById()).isEmpty();
+        assertThat(cluster.execute(REMOTE, "PUT", "/market/_doc/new", "{}").has("_seq_no"))
+                .isTrue();
+        assertThat(readCurrentView(REMOTE, "successor").seqNosById()).containsOnlyKeys("new");
+    }
+
+    private static void checkWritesHeld() throws IOException {
+        RestResponse update = waitFor("a response of home")
+                .until(
+                        () -> send(REMOTE, "POST", "/offers/_update/sold", "{\"doc\": {\"views\": 1}}"),
+                        response -> response.status() != 503);
+        assertThat(update.describe()).contains("429", "cluster_block_exception");
+        assertThat(cluster.execute(HOME, "POST", "/market/_bulk", "{\"delete\": {\"_id\": \"sold\"}}\n")
+                        .requiredAt("/items/0/delete")
+                        .toString())
+                .contains("429", "tidemark resume-writes");
     }
 
     @Test

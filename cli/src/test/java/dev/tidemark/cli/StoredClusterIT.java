@@ -182,6 +182,7 @@ class StoredClusterIT {
         Path storeDirectory = restored.resolve("log").resolve(HomeRole.STORE_DIRECTORY);
         try (DocumentStore store = new DocumentStore(
                 storeDirectory, processes.getTopology(), STORE_MEMORY_BYTES, () -> {}, Assertions::fail)) {
+            assertThat(store.getState().catalog().writeHold()).isNotNull();
             long indexId = store.getState().catalog().getIndex(INDEX).id();
             List<DocumentRecord> records = store.scanRange(
                             new BackfillRequest(indexId, HashRange.ALL, 0, 0, Integer.MAX_VALUE), 0)

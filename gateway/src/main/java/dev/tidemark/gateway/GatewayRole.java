@@ -16,6 +16,7 @@ import dev.tidemark.gateway.admin.IndexRoutes;
 import dev.tidemark.gateway.admin.MembershipRoutes;
 import dev.tidemark.gateway.admin.RebuildRoutes;
 import dev.tidemark.gateway.admin.SettingsRoutes;
+import dev.tidemark.gateway.admin.WriteHoldRoutes;
 import dev.tidemark.gateway.http.HttpServer;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.monitoring.MonitoringRoutes;
@@ -69,6 +70,7 @@ public final class GatewayRole implements AutoCloseable {
         routes.addAll(new CatRoutes(reader, protocol, reads).listRoutes());
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new BackupRoutes(context, homeCalls).listRoutes());
+        routes.addAll(new WriteHoldRoutes(homeCalls).listRoutes());
         routes.addAll(new HistoryRoutes(context, homeCalls, waiter).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());
         routes.addAll(new SettingsRoutes(homeCalls, RUNTIME_SETTINGS).listRoutes());

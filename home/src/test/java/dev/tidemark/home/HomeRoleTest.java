@@ -35,6 +35,7 @@ import dev.tidemark.protocol.home.DryRunRequest;
 import dev.tidemark.protocol.home.GetReplicationRequest;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.LeaderTimestamp;
+import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.WriteDelivery;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
@@ -259,7 +260,7 @@ class HomeRoleTest {
             stopNode(node);
             IOUtils.rm(directory.resolve(node));
         }
-        LogNodeRestore restore = new LogNodeRestore(backup, new ClusterConfig("test", topology, SETTINGS), false);
+        LogNodeRestore restore = new LogNodeRestore(backup, new ClusterConfig("test", topology, SETTINGS), false, true);
         for (String node : LOG_NODES.subList(0, 2)) {
             restore.writeDirectory(topology.getNode(node), directory.resolve(node));
         }
@@ -273,6 +274,7 @@ class HomeRoleTest {
                 .isTrue();
         assertThat(lost.history().conflictsWith(backup.manifest().seqNo(), restored.history(), restored.seqNo()))
                 .isFalse();
+        callLeader(new ReleaseWriteHoldRequest(), true);
         updateAllDocuments();
     }
 

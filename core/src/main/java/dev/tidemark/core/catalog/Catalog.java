@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.config.Settings;
@@ -7,12 +8,14 @@ import dev.tidemark.core.config.Topology;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The whole control-plane state, as of the catalog record at {@code seqNo}. Immutable; only home derives a new one.
  *
  * @param settings the cluster settings that an operator changed at run time
  * @param clusterVersion the committed version; see {@link #supports}
+ * @param writeHold null if home accepts writes. It needs no cluster version, because the backups of every release get it.
  */
 public record Catalog(
         long seqNo,
@@ -20,7 +23,8 @@ public record Catalog(
         Topology topology,
         List<IndexMetadata> indexes,
         Settings settings,
-        ClusterVersion clusterVersion) {
+        ClusterVersion clusterVersion,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WriteHold writeHold) {
     /** The version of the files that hold a catalog: the document store, the channel's segments and the register. */
     public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, 3);
 
@@ -35,7 +39,7 @@ public record Catalog(
     /** Returns a catalog of the latest cluster version that has no predecessor. A successor comes from the {@code with} methods, which keep the other components. */
     public static Catalog create(
             long seqNo, History history, Topology topology, List<IndexMetadata> indexes, Settings settings) {
-        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST);
+        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST, null);
     }
 
     /** Returns the catalog before the first record. */
@@ -49,27 +53,31 @@ public record Catalog(
     }
 
     public Catalog withSeqNo(long newSeqNo) {
-        return new Catalog(newSeqNo, history, topology, indexes, settings, clusterVersion);
+        return new Catalog(newSeqNo, history, topology, indexes, settings, clusterVersion, writeHold);
     }
 
     public Catalog withHistory(History newHistory) {
-        return new Catalog(seqNo, newHistory, topology, indexes, settings, clusterVersion);
+        return new Catalog(seqNo, newHistory, topology, indexes, settings, clusterVersion, writeHold);
     }
 
     public Catalog withTopology(Topology newTopology) {
-        return new Catalog(seqNo, history, newTopology, indexes, settings, clusterVersion);
+        return new Catalog(seqNo, history, newTopology, indexes, settings, clusterVersion, writeHold);
     }
 
     public Catalog withIndexes(List<IndexMetadata> newIndexes) {
-        return new Catalog(seqNo, history, topology, newIndexes, settings, clusterVersion);
+        return new Catalog(seqNo, history, topology, newIndexes, settings, clusterVersion, writeHold);
     }
 
     public Catalog withSettings(Settings newSettings) {
-        return new Catalog(seqNo, history, topology, indexes, newSettings, clusterVersion);
+        return new Catalog(seqNo, history, topology, indexes, newSettings, clusterVersion, writeHold);
+    }
+
+    public Catalog withWriteHold(@Nullable WriteHold newWriteHold) {
+        return new Catalog(seqNo, history, topology, indexes, settings, clusterVersion, newWriteHold);
     }
 
     public Catalog withClusterVersion(ClusterVersion newClusterVersion) {
-        return new Catalog(seqNo, history, topology, indexes, settings, newClusterVersion);
+        return new Catalog(seqNo, history, topology, indexes, settings, newClusterVersion, writeHold);
     }
 
     public boolean exceedsMixedIndexingVersion() {

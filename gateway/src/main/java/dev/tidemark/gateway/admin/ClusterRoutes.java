@@ -81,6 +81,7 @@ public final class ClusterRoutes {
                 .put("committed_seq_no", status.committedSeqNo());
         ObjectNode regions = body.putObject("regions");
         status.regions().forEach((name, region) -> putRegion(regions.putObject(name), region));
+        WriteHoldRoutes.putWriteHold(body, status.writeHold());
         return body;
     }
 

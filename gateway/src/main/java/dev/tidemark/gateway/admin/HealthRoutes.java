@@ -4,6 +4,7 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -51,9 +52,14 @@ public final class HealthRoutes {
     }
 
     /** @param problems why the status is not green */
-    private record Health(Status status, ShardHealth shards, List<String> unavailableNodes, List<String> problems) {
+    private record Health(
+            Status status,
+            ShardHealth shards,
+            List<String> unavailableNodes,
+            List<String> problems,
+            List<String> warnings) {
         static Health ofRed(String problem) {
-            return new Health(Status.RED, NO_SHARDS, List.of(), List.of(problem));
+            return new Health(Status.RED, NO_SHARDS, List.of(), List.of(problem), List.of());
         }
     }
 
@@ -141,7 +147,10 @@ public final class HealthRoutes {
             problems.add("TLS certificates have expired, so nodes cannot reconnect; see [warnings]");
         }
         Status level = problems.isEmpty() ? Status.GREEN : Status.YELLOW;
-        return new Health(shards.isAvailable() ? level : Status.RED, shards, status.unavailableNodes(), problems);
+        // The hold affects no read, and an operator may wait for green before the load that ends it.
+        List<String> warnings = point.catalog().writeHold() == null ? List.of() : List.of(WriteHold.DESCRIPTION);
+        return new Health(
+                shards.isAvailable() ? level : Status.RED, shards, status.unavailableNodes(), problems, warnings);
     }
 
     private RestResponse formatHealth(Health health, boolean timedOut) {
@@ -178,6 +187,7 @@ public final class HealthRoutes {
         context.endpoint().listExpiringCertificates().stream()
                 .map(CertificateExpiry::formatWarning)
                 .forEach(body.putArray("warnings")::add);
+        health.warnings().forEach(body.withArrayProperty("warnings")::add);
         return RestResponse.ofJson(timedOut ? 408 : 200, body);
     }
 }

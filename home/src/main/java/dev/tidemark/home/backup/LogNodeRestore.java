@@ -2,6 +2,7 @@ package dev.tidemark.home.backup;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Topology;
@@ -26,8 +27,9 @@ import org.apache.lucene.util.IOUtils;
  * Prepares the files of one log node from a backup. Equal components give every log node the same state and group.
  *
  * @param replacesTopology whether the nodes of {@code config} replace those of the backup
+ * @param holdsWrites whether home starts with a {@link WriteHold}
  */
-public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replacesTopology) {
+public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replacesTopology, boolean holdsWrites) {
     /** The wall clock's microseconds in 2001. A log gets this far only by continuing at that clock. */
     private static final long MIN_CLOCK_SEQ_NO = 1_000_000_000_000_000L;
 
@@ -63,8 +65,9 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
         List<String> replacedNodes = replacesTopology
                 ? config.topology().nodes().stream().map(NodeSpec::name).toList()
                 : List.of();
-        // Release 0.2.0 restores such a backup to another state, so it must get another group.
-        String suffix = followsClock() ? " clock" : "";
+        // Release 0.2.0 restores such a backup to another state, so it must get another group. So must a state with a
+        // hold.
+        String suffix = (followsClock() ? " clock" : "") + (holdsWrites ? " hold" : "");
         return UUID.nameUUIDFromBytes(
                 (backup.manifest().id() + " " + replacedNodes + suffix).getBytes(StandardCharsets.UTF_8));
     }
@@ -83,6 +86,7 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
         History history = saved.catalog().history().appendEpoch(epochId, saved.seqNo() + 1);
         Catalog catalog = saved.catalog()
                 .withSeqNo(seqNo)
+                .withWriteHold(holdsWrites ? WriteHold.createForBackup(saved.catalog(), saved.seqNo()) : null)
                 .withHistory(followsClock() ? history.appendEpoch(epochId, seqNo) : history)
                 .withTopology(
                         replacesTopology ? config.topology() : saved.catalog().topology());

@@ -1,8 +1,10 @@
 package dev.tidemark.home.leader;
 
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.protocol.home.RebuildStatus;
 import dev.tidemark.protocol.home.ReplicationStatus.RegionReplication;
 import dev.tidemark.protocol.home.ReplicationStatus.State;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -18,17 +20,20 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Publishes the leader's view of the regions and rebuilds as gauges, and logs its changes. The gauges exist only on
- * the leader. Confined to the leader's event loop.
+ * Publishes the leader's view of the regions, the rebuilds and the write hold as gauges, and logs its changes. The
+ * gauges of regions and rebuilds exist only on the leader. Confined to the leader's event loop.
  */
 final class ClusterReporter {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterReporter.class);
 
     /** The regions by name; and by index name, the id of each index and the latest rebuild of those that had one. */
     record Snapshot(
-            Map<String, RegionReplication> regions, Map<String, Long> indexIds, Map<String, RebuildStatus> rebuilds) {
-        static Snapshot createEmpty() {
-            return new Snapshot(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
+            Map<String, RegionReplication> regions,
+            Map<String, Long> indexIds,
+            Map<String, RebuildStatus> rebuilds,
+            boolean holdsWrites) {
+        static Snapshot createEmpty(boolean holdsWrites) {
+            return new Snapshot(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>(), holdsWrites);
         }
     }
 
@@ -41,9 +46,11 @@ final class ClusterReporter {
     private final Map<Series, Double> values = new ConcurrentHashMap<>();
 
     private Map<String, String> loggedStates = Map.of();
+    private volatile boolean holdsWrites;
 
     ClusterReporter(MeterRegistry registry) {
         this.registry = registry;
+        Gauge.builder("tidemark.home.write.hold", () -> holdsWrites ? 1 : 0).register(registry);
     }
 
     void publishSnapshot(Snapshot snapshot) {
@@ -77,6 +84,10 @@ final class ClusterReporter {
                             "Generation " + rebuild.generation() + " of index [" + index + "] in [" + region + "]",
                             formatState(progress.state()) + (failed ? ": " + rebuild.error() : ""));
                 }));
+        holdsWrites = snapshot.holdsWrites();
+        if (holdsWrites) {
+            logChange(states, Level.WARN, "The write hold", "active: " + WriteHold.DESCRIPTION);
+        }
         loggedStates = states;
         updateGauges(samples);
     }

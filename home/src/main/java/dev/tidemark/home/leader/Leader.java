@@ -12,6 +12,7 @@ import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.catalog.RollbackCheck;
+import dev.tidemark.home.catalog.WriteHoldEditor;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.flow.FlowControl;
 import dev.tidemark.home.sequencer.LeaderTerm;
@@ -33,7 +34,9 @@ import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
 import dev.tidemark.protocol.home.RebuildStatus;
+import dev.tidemark.protocol.home.RecordLoadedExportRequest;
 import dev.tidemark.protocol.home.ReleaseGenerationRequest;
+import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.RemoveNodeRequest;
 import dev.tidemark.protocol.home.RemoveRegionRequest;
 import dev.tidemark.protocol.home.ReplicationStatus;
@@ -185,6 +188,9 @@ final class Leader {
                 completedFuture(
                         editor -> new ReseedPlanner(regions.listRecentStatuses(), epochId, clockSeqNo.getAsLong())
                                 .planCatalog(editor));
+            case RecordLoadedExportRequest request ->
+                completedFuture(editor -> new WriteHoldEditor(editor).recordLoad(request));
+            case ReleaseWriteHoldRequest _ -> completedFuture(editor -> new WriteHoldEditor(editor).releaseHold());
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
             case DrainNodeRequest(String node, boolean draining) ->
@@ -264,7 +270,7 @@ final class Leader {
      */
     ClusterReporter.Snapshot createSnapshot() {
         Catalog catalog = proposer.getCatalog();
-        ClusterReporter.Snapshot snapshot = ClusterReporter.Snapshot.createEmpty();
+        ClusterReporter.Snapshot snapshot = ClusterReporter.Snapshot.createEmpty(catalog.writeHold() != null);
         for (String region : catalog.topology().listRegions()) {
             if (regions.findNewestStatus(region).isPresent() || !regions.isReachable(region)) {
                 snapshot.regions().put(region, regions.describeRegion(region, catalog));
@@ -290,7 +296,11 @@ final class Leader {
                 replication.put(region, regions.describeRegion(region, catalog));
             }
             return new ReplicationStatus(
-                    catalog.topology().homeRegion(), leaderNode, proposer.getAppendedSeqNo(), replication);
+                    catalog.topology().homeRegion(),
+                    leaderNode,
+                    proposer.getAppendedSeqNo(),
+                    replication,
+                    catalog.writeHold());
         });
     }
 

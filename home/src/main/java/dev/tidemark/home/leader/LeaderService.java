@@ -82,7 +82,7 @@ public final class LeaderService {
         loop.schedulePeriodically(REPORT_INTERVAL, () -> {
             Leader current = leader;
             reporter.publishSnapshot(
-                    current == null ? ClusterReporter.Snapshot.createEmpty() : current.createSnapshot());
+                    current == null ? ClusterReporter.Snapshot.createEmpty(false) : current.createSnapshot());
         });
         loop.schedulePeriodically(FEATURE_POLL_INTERVAL, () -> {
             if (lastTerm != null && lastTerm.log().hasTermEnded(lastTerm.term())) {

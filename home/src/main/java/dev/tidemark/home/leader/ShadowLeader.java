@@ -90,7 +90,11 @@ public final class ShadowLeader implements AutoCloseable {
             completedSeqNo = Math.max(completedSeqNo, applied.seqNo() + SEQ_NO_OFFSET);
             current = LeaderWarmUp.createPrivateLeader(
                     loop,
-                    new AppliedState(applied.position(), completedSeqNo, applied.tick(), applied.catalog()),
+                    new AppliedState(
+                            applied.position(),
+                            completedSeqNo,
+                            applied.tick(),
+                            applied.catalog().withWriteHold(null)),
                     new PrivateReader());
             leader = current;
         }

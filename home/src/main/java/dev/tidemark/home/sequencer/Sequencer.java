@@ -1,6 +1,7 @@
 package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.core.settings.HomeSettings;
@@ -10,7 +11,6 @@ import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.write.Resolution;
 import dev.tidemark.home.write.WriteSchema;
-import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteDelivery;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
@@ -123,6 +123,7 @@ public final class Sequencer {
         PendingRequest request = new PendingRequest(
                 writeRequest, delivery, committedResults, term.loop().getNanoTime());
         if (committedResults.isEmpty()) {
+            checkWriteHold(writeRequest);
             checkCapacity(request);
         }
         addPendingBytes(request.getByteCount());
@@ -134,6 +135,14 @@ public final class Sequencer {
             fillSlices();
         }
         return request.getResponse();
+    }
+
+    /** A hold never begins within a term, so a request that passes on arrival needs no further check. */
+    private void checkWriteHold(WriteRequest request) {
+        if (proposer.getCatalog().writeHold() != null
+                && !request.operations().stream().allMatch(WriteOperation::restoresLostWrite)) {
+            throw WriteHold.createRefusal();
+        }
     }
 
     private void checkCapacity(PendingRequest request) {
@@ -285,8 +294,8 @@ public final class Sequencer {
             when change.cost().excessStepCount() > 0 && !flowControl.admitsExcessSteps() ->
                 deferExpensiveWrite(item, _ -> awaitAnalysisWindow(item.request()));
             case Resolution.Changed change -> {
-                WriteCondition condition = item.getOperation().condition();
-                proposer.prepareWrite(change.key().indexId(), condition != null && condition.restoresLostWrite());
+                proposer.prepareWrite(
+                        change.key().indexId(), item.getOperation().restoresLostWrite());
                 DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
                 DocumentState state = change.createState(record.seqNo());
                 int recordBytes = record.id().length() + state.getSourceLength();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     @TempDir
@@ -201,9 +203,34 @@ class BackupTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsWritesUnlessTheExportsAreSkipped(boolean replacesTopology) throws IOException {
+        Backup backup = Backup.createBackup(new DirectoryReader(), target);
+
+        Catalog held = readCatalog(restoreNode(backup, TestTopology.TOPOLOGY, replacesTopology, true));
+        Catalog writable = readCatalog(restoreNode(backup, TestTopology.TOPOLOGY, replacesTopology, false));
+
+        assertThat(held.writeHold()).isEqualTo(new WriteHold(6, List.of(), List.of()));
+        assertThat(writable.writeHold()).isNull();
+        assertThat(held.history()).isNotEqualTo(writable.history());
+    }
+
+    private static Catalog readCatalog(Path nodeDirectory) {
+        try (DocumentStore store = openStore(nodeDirectory.resolve("store"))) {
+            return store.getState().catalog();
+        }
+    }
+
     private Path restoreNode(Backup backup, Topology topology, boolean replacesTopology) throws IOException {
+        return restoreNode(backup, topology, replacesTopology, true);
+    }
+
+    private Path restoreNode(Backup backup, Topology topology, boolean replacesTopology, boolean holdsWrites)
+            throws IOException {
         Path nodeDirectory = Files.createTempDirectory(directory, "node");
-        new LogNodeRestore(backup, new ClusterConfig("test", topology, Settings.DEFAULTS), replacesTopology)
+        new LogNodeRestore(
+                        backup, new ClusterConfig("test", topology, Settings.DEFAULTS), replacesTopology, holdsWrites)
                 .writeDirectory(topology.nodes().getFirst(), nodeDirectory);
         return nodeDirectory;
     }

@@ -11,6 +11,8 @@ public sealed interface CatalogChange extends Request<CatalogResponse>
                 AddNodesRequest,
                 CreateIndexRequest,
                 DrainNodeRequest,
+                RecordLoadedExportRequest,
+                ReleaseWriteHoldRequest,
                 RemoveNodeRequest,
                 RemoveRegionRequest,
                 ReseedRequest,

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.home;
 
+import dev.tidemark.core.catalog.WriteHold;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param regions by region, in topology order
  */
 public record ReplicationStatus(
-        String homeRegion, String leaderNode, long committedSeqNo, Map<String, RegionReplication> regions) {
+        String homeRegion,
+        String leaderNode,
+        long committedSeqNo,
+        Map<String, RegionReplication> regions,
+        @Nullable WriteHold writeHold) {
     /** The lower-case name is the API's {@code state}. */
     public enum State {
         LIVE,

@@ -17,6 +17,11 @@ public record WriteOperation(
         String id,
         byte[] body,
         @Nullable WriteCondition condition) {
+    /** See {@link WriteCondition#restoresLostWrite}. */
+    public boolean restoresLostWrite() {
+        return condition != null && condition.restoresLostWrite();
+    }
+
     /** The action, named as in a bulk request. */
     public enum Type {
         INDEX,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseSeqNo the position at which the index had {@code baseIndex}, and the aliases were {@code baseIndexNamesByAlias}
  * @param baseIndex null if the index was created later
  * @param regionAliases those of every index. One that has moved is left to the export of its new index.
+ * @param regionIndexNames those of every index; null in a file of release 0.3.0
  */
 public record ExportHeader(
         int formatVersion,
@@ -23,7 +24,8 @@ public record ExportHeader(
         long baseSeqNo,
         @Nullable ServedIndex baseIndex,
         List<String> regionAliases,
-        Map<String, String> baseIndexNamesByAlias) {
+        Map<String, String> baseIndexNamesByAlias,
+        @Nullable List<String> regionIndexNames) {
     /** The only property of the line. */
     public static final String PROPERTY_NAME = "_export";
 

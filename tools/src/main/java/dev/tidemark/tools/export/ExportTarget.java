@@ -228,6 +228,39 @@ public final class ExportTarget {
         }
     }
 
+    /** Tells home that the whole export is loaded. A restored home accepts writes again once that holds for every index of the region. */
+    public void reportCompleteLoad() throws IOException {
+        if (header.regionIndexNames() == null) {
+            log.accept(
+                    "an export of release 0.3.0 cannot end a write hold; after the last load, run 'tidemark resume-writes'");
+            return;
+        }
+        RestResponse response = gateway.executeWithRetries(
+                RestRequest.create(
+                        "POST",
+                        "/_write_hold/_loaded",
+                        Map.of(
+                                "index",
+                                exported.name(),
+                                "region_indices",
+                                header.regionIndexNames(),
+                                "shared_seq_no",
+                                sharedSeqNo)),
+                IndexExport.RETRY_TIMEOUT);
+        if (response.status() == 400 && response.describe().contains("no handler found")) {
+            log.accept(
+                    "a gateway of release 0.3.0 cannot end a write hold; after the last load, run 'tidemark resume-writes' with the --url of an upgraded gateway");
+            return;
+        }
+        JsonNode result = response.requireJson();
+        if (result.has("write_hold")) {
+            log.accept("home holds writes until the exports of " + result.requiredAt("/write_hold/pending")
+                    + " are loaded, or until 'tidemark resume-writes'");
+        } else if (result.required("released").asBoolean()) {
+            log.accept("every export is loaded, so home accepts writes again");
+        }
+    }
+
     private static List<JsonNode> describeLayout(ServedIndex index) {
         return List.of(((ObjectNode) index.settings().deepCopy()).remove(DYNAMIC_SETTINGS), index.mappings());
     }

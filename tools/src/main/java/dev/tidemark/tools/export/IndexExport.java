@@ -116,7 +116,8 @@ public final class IndexExport {
                 baseIndexes.isPresent() ? sharedHomeSeqNo : 0,
                 baseIndex,
                 indexes.stream().flatMap(other -> other.aliases().stream()).toList(),
-                baseIndexNamesByAlias);
+                baseIndexNamesByAlias,
+                indexes.stream().map(ServedIndex::name).toList());
     }
 
     private Optional<List<ServedIndex>> fetchPastIndexes(long seqNo) throws IOException {

@@ -1,0 +1,47 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "resume-writes", description = "Lets a restored home accept writes before every export is loaded.")
+final class ResumeWritesCommand implements Callable<Integer> {
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
+
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    UrlOption gateway;
+
+    @Option(
+            names = "--skip-exports",
+            required = true,
+            description =
+                    "Confirms that new writes win over the writes and deletes of every export that is not loaded yet.")
+    boolean confirmed;
+
+    @Override
+    public Integer call() throws IOException {
+        if (!confirmed) {
+            throw new IllegalArgumentException("expected --skip-exports without the value [false]");
+        }
+        try (RestClient client = gateway.createClient()) {
+            boolean released = gateway.openTarget(client)
+                    .executeWithRetries(RestRequest.create("POST", "/_write_hold/_release"), RETRY_TIMEOUT)
+                    .requireJson()
+                    .required("released")
+                    .asBoolean();
+            spec.commandLine().getOut().println(released ? "home accepts writes again" : "home holds no writes");
+        }
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.core.ApiException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a restored home that accepts only the rows of exports. Any other write would be resolved against a document that lacks
+ * the writes after the backup, and would then win over them. It covers all indexes at once, because the restored aliases and index names
+ * may be outdated too.
+ *
+ * @param backupSeqNo the position after which home has lost writes
+ * @param pendingIndexNames the indexes that a loaded export's region had, and whose own export is not loaded. Empty until the first load.
+ */
+public record WriteHold(long backupSeqNo, List<String> loadedIndexNames, List<String> pendingIndexNames) {
+    public static final String DESCRIPTION =
+            "home was restored from a backup and holds writes; run 'tidemark load' for the export of"
+                    + " each index, or 'tidemark resume-writes' to continue without the exports";
+
+    /** Returns the hold for a restore of {@code saved}. A backup from within a hold also lacks the writes that this earlier hold awaited. */
+    public static WriteHold createForBackup(Catalog saved, long backupSeqNo) {
+        WriteHold earlier = saved.writeHold();
+        return new WriteHold(earlier == null ? backupSeqNo : earlier.backupSeqNo(), List.of(), List.of());
+    }
+
+    /** Status 429: nothing was executed, and the request may be repeated. */
+    public static ApiException createRefusal() {
+        return new ApiException(429, "cluster_block_exception", DESCRIPTION);
+    }
+
+    /** Returns the hold after a complete load of the export of {@code indexName}, or null if no index is pending then. */
+    public @Nullable WriteHold recordLoad(String indexName, List<String> regionIndexNames, long sharedSeqNo) {
+        if (sharedSeqNo < backupSeqNo) {
+            throw new ApiException(
+                    409,
+                    "write_hold_conflict_exception",
+                    "home still holds writes: the export of index [" + indexName
+                            + "] shares home's history only through seq_no " + sharedSeqNo
+                            + ", so it lacks the writes after the backup's seq_no " + backupSeqNo);
+        }
+        List<String> loaded = Stream.concat(loadedIndexNames.stream(), Stream.of(indexName))
+                .distinct()
+                .sorted()
+                .toList();
+        List<String> pending = Stream.concat(pendingIndexNames.stream(), regionIndexNames.stream())
+                .filter(name -> !loaded.contains(name))
+                .distinct()
+                .sorted()
+                .toList();
+        return pending.isEmpty() ? null : new WriteHold(backupSeqNo, loaded, pending);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tidemark.gateway.admin;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.home.CatalogChange;
+import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.RecordLoadedExportRequest;
+import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The endpoints that end the {@link WriteHold} of a restored home. Both are idempotent. */
+public record WriteHoldRoutes(HomeCalls home) {
+    public List<Route> listRoutes() {
+        return List.of(
+                Route.of(
+                        "POST /_write_hold/_release",
+                        Access.ADMIN,
+                        HomeCalls.TIMEOUT_PARAMETERS,
+                        request -> changeHold(request, new ReleaseWriteHoldRequest())),
+                Route.of(
+                                "POST /_write_hold/_loaded",
+                                Access.ADMIN,
+                                HomeCalls.TIMEOUT_PARAMETERS,
+                                request -> changeHold(request, parseLoadedExport(request)))
+                        .withBody());
+    }
+
+    private static RecordLoadedExportRequest parseLoadedExport(RestRequest request) {
+        JsonObjectReader body = new JsonObjectReader(request.parseBodyObject(), "body", "illegal_argument_exception");
+        var loaded = new RecordLoadedExportRequest(
+                body.getString("index"),
+                body.listStrings("region_indices"),
+                RestRequest.parseValue(
+                        "shared_seq_no", body.getNode("shared_seq_no").toString(), Long::valueOf));
+        body.rejectUnreadKeys();
+        if (!loaded.regionIndexNames().contains(loaded.indexName())) {
+            throw ApiException.illegalArgument("[region_indices] must contain the value of [index]");
+        }
+        return loaded;
+    }
+
+    /** Sends {@code change} only to a leader that holds writes, because one of release 0.3.0 cannot decode it. */
+    private CompletableFuture<RestResponse> changeHold(RestRequest request, CatalogChange change) {
+        return home.callIdempotent(request, new GetCatalogRequest())
+                .thenCompose(current -> current.catalog().writeHold() == null
+                        ? CompletableFuture.completedFuture(formatResponse(false, null))
+                        : home.callOnce(request, change)
+                                .thenApply(changed ->
+                                        formatResponse(true, changed.catalog().writeHold())));
+    }
+
+    private static RestResponse formatResponse(boolean wasHeld, @Nullable WriteHold hold) {
+        ObjectNode body = Json.MAPPER.createObjectNode().put("released", wasHeld && hold == null);
+        putWriteHold(body, hold);
+        return RestResponse.ofJson(200, body);
+    }
+
+    static void putWriteHold(ObjectNode body, @Nullable WriteHold hold) {
+        if (hold != null) {
+            ObjectNode target = body.putObject("write_hold").put("reason", WriteHold.DESCRIPTION);
+            hold.loadedIndexNames().forEach(target.putArray("loaded")::add);
+            hold.pendingIndexNames().forEach(target.putArray("pending")::add);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package dev.tidemark.home.catalog;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.protocol.home.RecordLoadedExportRequest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The transitions of the {@link WriteHold}. Each returns the catalog of {@code editor} itself if it changes nothing. */
+public record WriteHoldEditor(CatalogEditor editor) {
+    public Catalog recordLoad(RecordLoadedExportRequest request) {
+        IndexNames.checkName(request.indexName());
+        request.regionIndexNames().forEach(IndexNames::checkName);
+        WriteHold hold = editor.catalog().writeHold();
+        return hold == null
+                ? editor.catalog()
+                : replaceHold(hold.recordLoad(request.indexName(), request.regionIndexNames(), request.sharedSeqNo()));
+    }
+
+    public Catalog releaseHold() {
+        return replaceHold(null);
+    }
+
+    private Catalog replaceHold(@Nullable WriteHold hold) {
+        Catalog catalog = editor.catalog();
+        return Objects.equals(hold, catalog.writeHold())
+                ? catalog
+                : catalog.withSeqNo(editor.seqNo()).withWriteHold(hold);
+    }
+}

@@ -1,0 +1,17 @@
+# The write hold after a restore
+
+**Problem.** A write that reaches a restored home before the export does wins over the lost writes of its document ([287](bugs/287-write-before-load-revives-deleted-document.md)).
+
+**Design.** The hold is a component of the catalog, which `restore` writes. So it is in force before the first leader, and elections, restarts, checkpoints and backups carry it without further code. It never begins within a term, so the sequencer checks a request once, on arrival, and a refusal waits in no queue. Each export names all indexes of its region; the load that leaves none of them pending ends the hold. A restore with the hold has another Raft group id than one without, because their states differ.
+
+| option | why not |
+| --- | --- |
+| Let an exported delete win over a newer write | It deletes a real relisting, and a lost update to `sold` still loses to the counter. |
+| One hold per index, ended by its load | The first design. If an alias moved from `v1` to `v2` after the backup, the load of `v1` would admit writes through the alias to the wrong index. A delete in an index that home lacks would get 404, which feeds take for success. |
+| Await the backup's indexes | One that was created later would be missed, and one that was deleted later has no export. |
+| Always end it by a command | The procedure of 0.3.0 would end with writes refused. |
+| End it when no region reports a mismatch | Home does not know a region that was added after the backup, nor the old cluster after `--replace-topology`. |
+| Status 503 or 403 | 503 means an unknown outcome here, and clients do not retry 403. |
+| Health `yellow` | A procedure that waits for green between the re-seed and the load would never load. It is a warning, a gauge and an alert instead. |
+| Only from cluster version 0.4 on | A backup of an earlier release would get no hold. Relays and gateways of 0.3.0 ignore the component; only log nodes must be upgraded. |
+| Also hold after a possible rollback | Home cannot tell one from a reboot of all log nodes, which must recover unattended. |
