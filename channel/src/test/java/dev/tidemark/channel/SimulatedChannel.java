@@ -67,7 +67,10 @@ public final class SimulatedChannel {
     private Duration diskLatency = Duration.ofMillis(2);
     private final Map<String, Duration> frameDelays = new TreeMap<>();
     private final Map<String, ShapedLink> localLinks = new TreeMap<>();
-    private final Set<String> wipedNodes = new TreeSet<>();
+
+    /** The result of every exchange. The relays have no registers, so by default none succeeds. */
+    public CompletableFuture<Tick> readPoint = CompletableFuture.failedFuture(new IllegalStateException("no majority"));
+
     private final Set<String> staleStores = new TreeSet<>();
     private String leader = "home-1";
     private TestHistory history;
@@ -147,7 +150,6 @@ public final class SimulatedChannel {
 
     public void wipeDisk(String node) {
         disks.remove(node);
-        wipedNodes.add(node);
     }
 
     /** Restarts home empty, with another history. */
@@ -324,8 +326,8 @@ public final class SimulatedChannel {
         }
 
         @Override
-        public boolean isRegisterEmpty() {
-            return wipedNodes.contains(node);
+        public CompletableFuture<Tick> fetchReadPoint() {
+            return readPoint;
         }
 
         @Override

@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.consensus.ReplicatedStateMachine;
+import dev.tidemark.home.consensus.TermSkip;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.ShadowLeader;
 import dev.tidemark.home.sequencer.CommittedReceipts;
@@ -37,12 +38,6 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HomeStateMachine.class);
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(5);
 
-    /**
-     * A recovery that may have lost entries continues the terms at the wall clock. A restart takes more milliseconds than this,
-     * and failed elections take fewer terms.
-     */
-    private static final long MIN_SKIPPED_TERM_COUNT = 1_000;
-
     /** Receives the terms in which this node leads. It must not block. */
     interface TermListener {
         /** The store shows all of {@code applied}. */
@@ -64,9 +59,6 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private volatile boolean recovered;
     private volatile @Nullable String historyConflict;
     private boolean leading;
-
-    /** The term of the last entry with records, or of the adopted state if that is later. */
-    private long lastEpochTerm;
 
     /** The term of the last write that was applied after this node's recovery, or 0. */
     private long lastLiveWriteTerm;
@@ -99,12 +91,12 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
 
     /** Returns whether no write was saved since this node started, or since the last skip of terms before {@code term}. */
     boolean mayHaveLostHistory(long term) {
-        return lastLiveWriteTerm == 0 || term - lastLiveWriteTerm > MIN_SKIPPED_TERM_COUNT;
+        return lastLiveWriteTerm == 0 || TermSkip.isSkip(lastLiveWriteTerm, term);
     }
 
     /** Returns whether {@code term} opens the first epoch after a recovery in which the disks may have been rolled back. */
     boolean mayFollowRollback(long term) {
-        return term - lastEpochTerm > MIN_SKIPPED_TERM_COUNT
+        return TermSkip.isSkip(applied.epochTerm(), term)
                 && !applied.catalog().history().endsWithRestore(applied.seqNo());
     }
 
@@ -114,12 +106,12 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         LogEntry entry = payload.length == 0 ? null : LogEntry.decodeEntry(payload);
         Catalog catalog = entry == null ? null : findCatalogAfter(entry).orElse(null);
         if (entry == null || catalog == null) {
-            applied = new AppliedState(position, previous.seqNo(), previous.tick(), previous.catalog());
+            applied = new AppliedState(
+                    position, previous.seqNo(), previous.tick(), previous.catalog(), previous.epochTerm());
             writer.submitUpdate(new StoreUpdate(applied, null, Map.of(), null, receipts.encodeUpdate(null)));
             return;
         }
         Batch batch = entry.batch();
-        lastEpochTerm = position.term();
         if (recovered && !batch.hasCatalog()) {
             lastLiveWriteTerm = position.term();
         }
@@ -265,7 +257,6 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     /** Moves the channel up to the store's state; it fetches the skipped records from another log node. */
     private AppliedState adoptStoreState() {
         AppliedState state = store.getState();
-        lastEpochTerm = state.position().term();
         context.membership().observeHomeCatalog(state.catalog());
         // A catalog record shares its batch with a tick, so the catalog at the last tick is the current one.
         channel.resetLog(new Checkpoint(state.tick(), state.catalog()), state.seqNo());

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
+import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.ApiException;
@@ -24,7 +25,10 @@ import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.backup.LogNodeRestore;
 import dev.tidemark.home.consensus.CheckpointReader;
+import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.LostHistoryGuard;
+import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.protocol.home.CheckpointProtocol.Chunk;
 import dev.tidemark.protocol.home.CheckpointProtocol.CreateLogCheckpoint;
 import dev.tidemark.protocol.home.CheckpointProtocol.Manifest;
@@ -65,6 +69,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
@@ -142,11 +147,7 @@ class HomeRoleTest {
         startLogNode(leader);
         assertEveryStoreCurrent();
 
-        for (String node : LOG_NODES) {
-            stopNode(node);
-        }
-        LOG_NODES.forEach(this::startLogNode);
-        LOG_NODES.forEach(this::awaitRecovered);
+        rebootLogNodes();
         updateAllDocuments();
         assertEveryStoreCurrent();
     }
@@ -174,16 +175,79 @@ class HomeRoleTest {
     }
 
     @Test
+    void suspectsARollbackAfterAFlushBetweenTheSkipOfTermsAndItsEpoch() throws Exception {
+        rebootLogNodes();
+        assertEveryStoreCurrent();
+        stopLogNodes();
+
+        runStateMachine("log-1", stateMachine -> {
+            LogPosition position = stateMachine.getDurablePosition();
+            assertThat(stateMachine.mayFollowRollback(position.term() + 1)).isFalse();
+            stateMachine.applyEntry(new LogPosition(position.term() + 60_000, position.index() + 1), new byte[0]);
+        });
+
+        runStateMachine(
+                "log-1",
+                stateMachine -> assertThat(stateMachine.mayFollowRollback(
+                                stateMachine.getDurablePosition().term() + 1))
+                        .isTrue());
+    }
+
+    /** Opens the state of the stopped {@code node} without Raft, and flushes it after {@code action}. */
+    private void runStateMachine(String node, Consumer<HomeStateMachine> action) throws Exception {
+        RoleContext context = createContext(node, Role.LOG);
+        Path nodeDirectory = directory.resolve(node);
+        try (HomeChannel channel = HomeChannel.open(context, nodeDirectory.resolve("channel"));
+                DocumentStore store = new DocumentStore(
+                        nodeDirectory.resolve(HomeRole.STORE_DIRECTORY), topology, 32 << 20, () -> {}, _ -> {});
+                HomeStateMachine stateMachine =
+                        new HomeStateMachine(context, store, channel, new CommitTimeline(0), null)) {
+            action.accept(stateMachine);
+        }
+        stopNode(node);
+    }
+
+    @Test
+    void suspectsARollbackAlthoughTheClockIsBehindTheLastTerm() throws Exception {
+        stopLogNodes();
+        long futureTerm = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path termFile :
+                    files.filter(file -> file.endsWith("raft-meta")).toList()) {
+                Files.writeString(termFile, "term=" + futureTerm + "\nvotedFor=\n");
+            }
+        }
+        LOG_NODES.forEach(this::startLogNode);
+        assertEveryStoreCurrent();
+        long previousSeqNo = callLeader(new CommitProbe(), true).seqNo();
+
+        rebootLogNodes();
+
+        CommitPosition position = callLeader(new CommitProbe(), true);
+        assertThat(position.history().findPossibleRestoreSeqNo(position.seqNo()))
+                .isGreaterThan(previousSeqNo);
+    }
+
+    /** The nodes of this test have no witnesses. */
+    private void rebootLogNodes() throws Exception {
+        stopLogNodes();
+        LOG_NODES.forEach(this::startLogNode);
+        LOG_NODES.forEach(this::awaitRecovered);
+    }
+
+    private void stopLogNodes() throws Exception {
+        for (String node : LOG_NODES) {
+            stopNode(node);
+        }
+    }
+
+    @Test
     void answersAResentWriteWithItsOriginalResultAfterEveryNodeHasRestarted() throws Exception {
         WriteRequest request = new WriteRequest(
                 List.of(new WriteOperation(WriteOperation.Type.CREATE, "items", "new", "{}".getBytes(UTF_8), null)));
         List<WriteDelivery.Attempt> attempts = new ArrayList<>();
         List<WriteResult> results = transmitUntilAnswered(request, attempts);
-        for (String node : LOG_NODES) {
-            stopNode(node);
-        }
-        LOG_NODES.forEach(this::startLogNode);
-        LOG_NODES.forEach(this::awaitRecovered);
+        rebootLogNodes();
 
         assertThat(results).extracting(WriteResult::getHttpStatus).containsExactly(201);
         assertThat(transmitUntilAnswered(request, attempts)).isEqualTo(results);

@@ -78,8 +78,6 @@ public final class ReadPointService implements RelayObserver {
     private boolean exchangedSinceProbe;
     private long lastProposalNanos;
     private long homeReseedSeqNo;
-    private long homeRestoreSeqNo;
-    private long losslessRestoreSeqNo;
 
     private ReadPointService(
             RoleContext context,
@@ -172,13 +170,8 @@ public final class ReadPointService implements RelayObserver {
     }
 
     @Override
-    public long getLosslessRestoreSeqNo() {
-        return losslessRestoreSeqNo;
-    }
-
-    @Override
-    public boolean isRegisterEmpty() {
-        return !store.getDurableState().voted();
+    public CompletableFuture<Tick> fetchReadPoint() {
+        return exchangeClient.exchange(Tick.ZERO).thenApply(ObservedPoint::tick);
     }
 
     /**
@@ -312,15 +305,7 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void runExchange(Tick candidate) {
-        long restoreSeqNo = homeRestoreSeqNo;
-        exchangeClient
-                .exchange(candidate)
-                .thenAccept(observed -> loop.execute(() -> {
-                    if (observed.tick().seqNo() < restoreSeqNo) {
-                        losslessRestoreSeqNo = restoreSeqNo;
-                    }
-                    publishPoint(observed.tick());
-                }));
+        exchangeClient.exchange(candidate).thenAccept(observed -> loop.execute(() -> publishPoint(observed.tick())));
     }
 
     private void publishPoint(Tick point) {
@@ -386,11 +371,14 @@ public final class ReadPointService implements RelayObserver {
         }
         historyMismatch = mismatch;
         homeReseedSeqNo = position.history().reseedSeqNo();
-        homeRestoreSeqNo = position.history().findPossibleRestoreSeqNo(position.seqNo());
         homeReachable = !mismatch;
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());
-            register.offerHomeFloor(probeNanoTime, position.seqNo());
+            // A log that ends before home's epoch can still continue in a history that home has lost, whose points
+            // exceed the position.
+            if (history.containsEpoch(position.history().getLastEpochId())) {
+                register.offerHomeFloor(probeNanoTime, position.seqNo());
+            }
         }
     }
 

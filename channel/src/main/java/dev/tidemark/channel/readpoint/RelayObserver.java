@@ -2,6 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Tick;
+import java.util.concurrent.CompletableFuture;
 
 /** Connects a relay's log to the read point. Each implementation is called on one event loop. */
 public interface RelayObserver {
@@ -14,13 +15,6 @@ public interface RelayObserver {
     /** Returns the position after which the relay must keep its log, whatever the retention limit. */
     long getReplayFloorSeqNo();
 
-    /** Returns the position of home's restore once a majority has shown that the read point precedes it, and otherwise 0. */
-    default long getLosslessRestoreSeqNo() {
-        return 0;
-    }
-
-    /** Returns whether the relay has not voted since its disk was empty. */
-    default boolean isRegisterEmpty() {
-        return false;
-    }
+    /** Returns the read point from an exchange that begins after this call, or fails without a majority. Thread-safe. */
+    CompletableFuture<Tick> fetchReadPoint();
 }

@@ -8,7 +8,6 @@ import dev.tidemark.channel.stream.Subscriber.Source;
 import dev.tidemark.channel.stream.Upstream;
 import dev.tidemark.channel.stream.Upstream.Access;
 import dev.tidemark.core.catalog.History;
-import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.settings.ChannelSettings;
@@ -25,15 +24,12 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Chooses a relay's parent from the statuses that it polls. There is no election: every relay applies the same rule,
  * and a disagreement costs only a second WAN copy or a short delay. Confined to the event loop.
  */
 final class ParentSelector {
-    private static final Logger LOG = LoggerFactory.getLogger(ParentSelector.class);
 
     /** Whether this relay may pull its region's WAN copy. A pause leads from any state to the first. */
     private enum State {
@@ -53,7 +49,7 @@ final class ParentSelector {
     private final RoleContext context;
     private final SegmentLog log;
     private final Subscriber subscriber;
-    private final RelayObserver observer;
+    private final EpochGuard epochGuard;
     private final String self;
     private final boolean prefersFollowers;
 
@@ -76,14 +72,13 @@ final class ParentSelector {
     private long selectionNanos;
     private long leaderSeenNanos;
     private boolean historyMismatch;
-    private List<String> loggedMissingPeers = List.of();
     private @Nullable Address previousParent;
 
     /** When this relay last had what the log nodes had, or changed its parent. */
     private long parentCurrentNanos;
 
     ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber, RelayObserver observer) {
-        this.observer = observer;
+        this.epochGuard = new EpochGuard(context, log, subscriber, observer);
         this.context = context;
         this.log = log;
         this.peerProgress = new ProgressTracker(
@@ -342,59 +337,9 @@ final class ParentSelector {
                 && hasElapsed(parentCurrentNanos, LivenessTimeouts.MAX_SOURCE_LAG);
     }
 
-    /**
-     * Returns whether this relay may take {@code history}, known through {@code seqNo}, from outside its region's
-     * relays. A relay that is behind the end of a backup agrees with both the region's history and the restored home's.
-     * The read point is on two relays, so before it enters another epoch it must have one peer's status, and no peer's
-     * history may conflict. If the operator drains both peers, it needs none, because their replacement needs its report.
-     * One of those two relays may have lost its disk, so the first relay to pass a restore needs the read point, or the status of every active peer.
-     */
+    /** See {@link EpochGuard#isHistoryCompatible}. */
     boolean isHistoryCompatible(History history, long seqNo) {
-        long headSeqNo = log.getHeadSeqNo();
-        List<String> peerNodes = listPeerNodes();
-        if (peerNodes.isEmpty()
-                || history.epochs().isEmpty()
-                || history.epochs().getLast().firstSeqNo() <= headSeqNo) {
-            return true;
-        }
-        List<Source> livePeers = subscriber.listLiveSources(peerNodes, Role.RELAY);
-        return !awaitsPeersAtRestore(history, seqNo, livePeers)
-                && (!livePeers.isEmpty()
-                        || peerNodes.stream()
-                                .noneMatch(node -> context.getTopology().getState(node) == NodeState.ACTIVE))
-                && livePeers.stream()
-                        .filter(peer -> !peer.conflictsWith(log.getHistory(), headSeqNo))
-                        .map(Source::status)
-                        .noneMatch(peer -> peer.history().conflictsWith(peer.getHeadSeqNo(), history, seqNo));
-    }
-
-    private boolean awaitsPeersAtRestore(History history, long seqNo, List<Source> livePeers) {
-        long restoreSeqNo = history.findPossibleRestoreSeqNo(seqNo);
-        // A power loss of home looks like a rollback, and must not stop two relays that have kept their disks.
-        boolean hasEmptiedRelay = observer.isRegisterEmpty()
-                || livePeers.stream().anyMatch(peer -> peer.status().upstream().registerEmpty());
-        if ((hasEmptiedRelay ? restoreSeqNo : history.findRestoreSeqNo(seqNo))
-                        <= Math.max(log.getHeadSeqNo(), history.reseedSeqNo())
-                || restoreSeqNo == observer.getLosslessRestoreSeqNo()
-                || livePeers.stream()
-                        .anyMatch(peer -> peer.status()
-                                        .history()
-                                        .findPossibleRestoreSeqNo(peer.status().getHeadSeqNo())
-                                == restoreSeqNo)) {
-            return false;
-        }
-        List<String> missingPeers = listPeerNodes().stream()
-                .filter(node -> context.getTopology().getState(node) == NodeState.ACTIVE
-                        && livePeers.stream()
-                                .noneMatch(peer -> peer.address().node().equals(node)))
-                .toList();
-        if (!missingPeers.isEmpty() && !missingPeers.equals(loggedMissingPeers)) {
-            LOG.warn(
-                    "home was restored or has rebooted, and the relays {} may hold later writes; this relay follows home once they answer or the read point is known",
-                    missingPeers);
-            loggedMissingPeers = missingPeers;
-        }
-        return !missingPeers.isEmpty();
+        return epochGuard.isHistoryCompatible(history, seqNo, listPeerNodes());
     }
 
     private List<Source> listCompatibleSources(List<String> nodes, Role role) {

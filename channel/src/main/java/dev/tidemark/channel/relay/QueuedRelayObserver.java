@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** Passes the log's events, in order, to an observer on another event loop. Thread-safe. */
 public final class QueuedRelayObserver implements RelayObserver {
@@ -16,8 +17,6 @@ public final class QueuedRelayObserver implements RelayObserver {
     /** Keeps the whole log until the observer has had the first catalog. */
     private volatile long replayFloorSeqNo;
 
-    private volatile long losslessRestoreSeqNo;
-    private volatile boolean registerEmpty = true;
     private boolean polling;
 
     public QueuedRelayObserver(RelayObserver observer, EventLoop loop) {
@@ -49,18 +48,11 @@ public final class QueuedRelayObserver implements RelayObserver {
     }
 
     @Override
-    public long getLosslessRestoreSeqNo() {
-        return losslessRestoreSeqNo;
-    }
-
-    @Override
-    public boolean isRegisterEmpty() {
-        return registerEmpty;
+    public CompletableFuture<Tick> fetchReadPoint() {
+        return observer.fetchReadPoint();
     }
 
     private void pollFloor() {
-        registerEmpty = observer.isRegisterEmpty();
-        losslessRestoreSeqNo = observer.getLosslessRestoreSeqNo();
         replayFloorSeqNo = observer.getReplayFloorSeqNo();
     }
 }

@@ -71,7 +71,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         this.log = log;
         catalogListener = observer::onCatalog;
         gaplessNanos = context.loop().getNanoTime();
-        publisher = new Publisher(context, log, () -> upstream.withRegisterEmpty(observer.isRegisterEmpty()));
+        publisher = new Publisher(context, log, () -> upstream);
         subscriber = new Subscriber(context);
         selector = new ParentSelector(context, log, subscriber, observer);
         repair = new HoleRepair(log, subscriber);

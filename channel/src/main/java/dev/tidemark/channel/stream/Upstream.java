@@ -12,7 +12,7 @@ import java.util.List;
  * @param path the relays between the source and the log node, nearest first
  * @param roundTripNanos the sum of the round trips along {@code path}
  * @param reachableSeqNo the highest position of the sources from which a relay could pull that copy, or 0
- * @param registerEmpty whether it is a relay that has not voted since its disk was empty
+ * @param registerEmpty always true, so that a relay of release 0.3.0 does not assume that the source's disk is current
  */
 public record Upstream(
         boolean connected,
@@ -44,12 +44,7 @@ public record Upstream(
             List<String> path,
             long roundTripNanos,
             long reachableSeqNo) {
-        this(connected, reachesLeader, pullsWanCopy, access, path, roundTripNanos, reachableSeqNo, false);
-    }
-
-    public Upstream withRegisterEmpty(boolean empty) {
-        return new Upstream(
-                connected, reachesLeader, pullsWanCopy, access, path, roundTripNanos, reachableSeqNo, empty);
+        this(connected, reachesLeader, pullsWanCopy, access, path, roundTripNanos, reachableSeqNo, true);
     }
 
     public static Upstream ofLogNode(boolean leader) {

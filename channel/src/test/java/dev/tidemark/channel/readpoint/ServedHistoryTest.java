@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Tick;
 import dev.tidemark.simulator.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -64,24 +65,26 @@ class ServedHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"lossless", "later point", "empty relay"})
-    void knowsARestoreToBeLosslessOnlyFromAnEarlierReadPoint(String scenario) {
+    @ValueSource(booleans = {false, true})
+    void fetchesTheReadPointAfterARestoreOnlyFromTwoRecoveredRelays(boolean hasEmptyRelay) {
         SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
         region.simulation.runFor(Duration.ofSeconds(3));
         region.writing = false;
         region.network.getProcess("relay-3").kill();
-        if (scenario.equals("empty relay")) {
+        if (hasEmptyRelay) {
             region.network.getProcess("relay-2").kill();
             region.startRelay("relay-2", new SimulatedDisk());
         }
-        long restoreSeqNo = region.getCommittedTick().seqNo() + (scenario.equals("later point") ? -100 : 1);
+        long restoreSeqNo = region.getCommittedTick().seqNo() + 1;
         region.homeHistory = region.homeHistory
                 .appendEpoch(8, restoreSeqNo)
                 .appendEpoch(9, restoreSeqNo + History.SKIPPED_SEQ_NO_COUNT + 1);
         region.simulation.runFor(Duration.ofSeconds(2));
 
-        assertThat(region.observersByRelay.get("relay-1").getLosslessRestoreSeqNo())
-                .isEqualTo(scenario.equals("lossless") ? restoreSeqNo : 0);
+        var point = region.observersByRelay.get("relay-1").fetchReadPoint().exceptionally(_ -> Tick.ZERO);
+        region.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(point).isCompletedWithValue(hasEmptyRelay ? Tick.ZERO : region.getCommittedTick());
     }
 
     private void restartIndexNodes() {

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +58,7 @@ final class LogRecovery {
     private final EventLoop loop;
     private final boolean forced;
     private final MemberIncarnations incarnations;
-    private final LongSupplier wallClockMillis;
+    private final LongUnaryOperator termSkip;
     private final long startNanos;
     private final Listener listener;
     private final Set<String> reportedNodes = new TreeSet<>();
@@ -80,10 +80,10 @@ final class LogRecovery {
             MemberIncarnations incarnations,
             boolean forced,
             @Nullable Promises witness,
-            LongSupplier wallClockMillis,
+            LongUnaryOperator termSkip,
             Listener listener) {
         this.context = context;
-        this.wallClockMillis = wallClockMillis;
+        this.termSkip = termSkip;
         this.loop = context.loop();
         this.forced = forced;
         this.incarnations = incarnations;
@@ -94,16 +94,16 @@ final class LogRecovery {
         this.lastWarningNanos = loop.getNanoTime();
     }
 
-    /** Starts the first round. For {@code forced}, see {@link RecoveryOverride#FORCE_RECOVERY}. */
+    /** Starts the first round. For {@code forced}, see {@link RecoveryOverride#FORCE_RECOVERY}, and for {@code termSkip}, {@link TermSkip#computeTerm}. */
     static LogRecovery startRounds(
             RoleContext context,
             MemberIncarnations incarnations,
             boolean forced,
             @Nullable Promises witness,
-            LongSupplier wallClockMillis,
+            LongUnaryOperator termSkip,
             Listener listener) {
         LogRecovery recovery =
-                new LogRecovery(context, incarnations, forced, forced ? null : witness, wallClockMillis, listener);
+                new LogRecovery(context, incarnations, forced, forced ? null : witness, termSkip, listener);
         recovery.startRound();
         return recovery;
     }
@@ -263,7 +263,9 @@ final class LogRecovery {
         }
         firstRoundFloors = null;
         if (floors == null) {
-            floors = mayBeRolledBack ? reported.raiseTo(wallClockMillis.getAsLong(), LogPosition.NONE) : reported;
+            floors = mayBeRolledBack
+                    ? reported.raiseTo(termSkip.applyAsLong(reported.log().term()), LogPosition.NONE)
+                    : reported;
             listener.resumeMember(incarnation, floors);
         } else if (reported.log().compareTo(floors.log()) < 0) {
             // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any two

@@ -220,7 +220,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         if (promises != null && incarnations.getNumber(context.node().name()) > 0) {
             incarnations.raiseNumbers(Map.of(context.node().name(), promises.incarnation()));
         }
-        recovery = LogRecovery.startRounds(context, incarnations, forced, promises, System::currentTimeMillis, this);
+        recovery = LogRecovery.startRounds(context, incarnations, forced, promises, TermSkip::computeTerm, this);
     }
 
     private MemberIdentity loadIdentity() throws IOException {

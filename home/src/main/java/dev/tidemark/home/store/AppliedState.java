@@ -10,8 +10,14 @@ import dev.tidemark.home.consensus.LogPosition;
  *
  * @param seqNo the position of the last record
  * @param tick the last tick, which may precede {@code seqNo}
+ * @param epochTerm the term of the last entry with records, or 0 if it is unknown
  */
-public record AppliedState(LogPosition position, long seqNo, Tick tick, Catalog catalog) {
+public record AppliedState(LogPosition position, long seqNo, Tick tick, Catalog catalog, long epochTerm) {
+    /** Creates the state after an entry with records. */
+    public AppliedState(LogPosition position, long seqNo, Tick tick, Catalog catalog) {
+        this(position, seqNo, tick, catalog, position.term());
+    }
+
     public static AppliedState createEmpty(Topology topology) {
         return new AppliedState(LogPosition.NONE, 0, Tick.ZERO, Catalog.createEmpty(topology));
     }

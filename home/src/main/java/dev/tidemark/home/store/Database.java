@@ -47,7 +47,8 @@ final class Database implements AutoCloseable {
             LogPosition position,
             long seqNo,
             Tick tick,
-            @Nullable Long receiptsAfterSeqNo) {}
+            @Nullable Long receiptsAfterSeqNo,
+            long epochTerm) {}
 
     private final Path directory;
     private final StoreOptions options;
@@ -98,7 +99,8 @@ final class Database implements AutoCloseable {
         }
         Progress progress = decodeProgress(progressBytes);
         Catalog catalog = Json.BINARY_MAPPER.readValue(db.get(readOptions, CATALOG_KEY), Catalog.class);
-        return Optional.of(new AppliedState(progress.position(), progress.seqNo(), progress.tick(), catalog));
+        return Optional.of(new AppliedState(
+                progress.position(), progress.seqNo(), progress.tick(), catalog, progress.epochTerm()));
     }
 
     Optional<StoredReceipts> readReceipts() throws RocksDBException {
@@ -232,7 +234,8 @@ final class Database implements AutoCloseable {
                     state.position(),
                     state.seqNo(),
                     state.tick(),
-                    receipts == null ? null : receipts.completeAfterSeqNo());
+                    receipts == null ? null : receipts.completeAfterSeqNo(),
+                    state.epochTerm());
             batch.put(PROGRESS_KEY, Json.BINARY_MAPPER.writeValueAsBytes(progress));
             db.write(options.write, batch);
         }

@@ -220,7 +220,7 @@ class LogRecoveryTest {
                     new MemberIncarnations(new SimulatedDisk()),
                     forced,
                     witness,
-                    () -> wallClockMillis,
+                    _ -> wallClockMillis,
                     this);
             return runRounds();
         }

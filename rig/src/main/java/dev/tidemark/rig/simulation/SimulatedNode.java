@@ -198,6 +198,11 @@ final class SimulatedNode {
         }
 
         @Override
+        public CompletableFuture<Tick> fetchReadPoint() {
+            return delegate.fetchReadPoint();
+        }
+
+        @Override
         public long getReplayFloorSeqNo() {
             return delegate.getReplayFloorSeqNo();
         }
