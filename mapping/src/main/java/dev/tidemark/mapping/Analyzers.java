@@ -150,6 +150,18 @@ public final class Analyzers {
         return normalizer;
     }
 
+    /** Returns the definition of the analyzer or normalizer {@code name}, followed by those of its components. */
+    List<JsonNode> listDefinitions(String kind, String name) {
+        JsonNode definition = getDefinition(kind, name);
+        JsonObjectReader reader = new JsonObjectReader(definition, name, ERROR_TYPE);
+        List<JsonNode> definitions = new ArrayList<>(List.of(definition));
+        for (String componentKind : List.of("char_filter", "tokenizer", "filter")) {
+            reader.listStrings(componentKind)
+                    .forEach(component -> definitions.add(getDefinition(componentKind, component)));
+        }
+        return definitions;
+    }
+
     /** Returns the definition of a component. A name without a definition is a type with default parameters. */
     private JsonNode getDefinition(String kind, String name) {
         JsonNode definition = analysis.path(kind).get(name);

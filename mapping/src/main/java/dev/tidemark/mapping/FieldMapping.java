@@ -12,6 +12,7 @@ import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** A leaf field: how its values are validated and indexed. */
 public abstract sealed class FieldMapping implements Mapping
@@ -108,6 +109,11 @@ public abstract sealed class FieldMapping implements Mapping
     String findNarrowedParameter(FieldMapping previous) {
         Object previousNullValue = previous.findNullValue();
         return previousNullValue == null || previousNullValue.equals(findNullValue()) ? null : "null_value";
+    }
+
+    /** Returns the parts of the {@code analysis} settings on which the indexed values depend. */
+    List<JsonNode> listAnalysisDefinitions() {
+        return List.of();
     }
 
     /** Returns whether a malformed value is skipped instead of rejecting the document. */

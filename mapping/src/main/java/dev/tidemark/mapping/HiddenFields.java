@@ -1,29 +1,51 @@
 package dev.tidemark.mapping;
 
 import dev.tidemark.core.catalog.Layout;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
-/** Compares what two layouts index of the fields that a {@code _source} filter hides. Searches can read indexed values. */
+/** Compares what two layouts reveal of the fields that a {@code _source} filter hides: their sources, and their indexed values. */
 public final class HiddenFields {
+    private static final List<String> GEO_POINT_SUFFIXES = List.of("", ".lat", ".lon", ".geohash", ".coordinates");
+
     private HiddenFields() {}
 
-    /** Returns whether {@code other} may index the value of a hidden field in a way that {@code served} does not. */
-    public static boolean mayIndexMore(Layout served, Layout other, Predicate<FieldMapping> isHidden) {
-        if (served.mappingsJson().equals(other.mappingsJson())) {
-            return false;
-        }
-        Schema schema = Schema.of(other);
+    /** Returns names or patterns of the fields that {@code served} hides, and of which {@code other} may reveal more. */
+    public static List<String> listExposedFields(Layout served, Layout other) {
         Schema servedSchema = Schema.of(served);
+        Schema schema = Schema.of(other);
+        List<String> exposedPatterns = MappingChanges.listExposedPatterns(servedSchema, schema);
+        if (!exposedPatterns.isEmpty() || !servedSchema.hidesFields()) {
+            return exposedPatterns;
+        }
+        if (schema.findCopyingTemplates() != null) {
+            // A template copies unmapped fields, whose names are unknown.
+            return served.computeDefinitionDigest().equals(other.computeDefinitionDigest()) ? List.of() : List.of("*");
+        }
         Set<String> changedNames = MappingChanges.findChanges(served, other).keySet();
-        // A template copies unmapped fields, whose names are unknown.
-        return schema.findCopyingTemplates() != null
-                || schema.getFields().stream()
-                        .filter(field -> schema.readsPath(field.getName()))
-                        .filter(field -> !servedSchema.readsPath(field.getName())
-                                || Stream.concat(Stream.of(field), field.copyTargets.stream())
-                                        .anyMatch(receiver -> changedNames.contains(receiver.getName())))
-                        .anyMatch(isHidden);
+        Predicate<FieldMapping> isChanged = field -> served.indexingVersion() != other.indexingVersion()
+                || changedNames.contains(field.getName())
+                || !(servedSchema.findMapping(field.getName()) instanceof FieldMapping servedField
+                        && servedField.listAnalysisDefinitions().equals(field.listAnalysisDefinitions()));
+        return schema.getFields().stream()
+                .filter(field -> schema.readsPath(field.getName()))
+                .filter(field -> !servedSchema.readsPath(field.getName())
+                        || isChanged.test(field)
+                        || field.copyTargets.stream().anyMatch(isChanged))
+                .filter(field -> hidesField(servedSchema, field))
+                .map(FieldMapping::getName)
+                .toList();
+    }
+
+    private static boolean hidesField(Schema schema, FieldMapping field) {
+        List<String> suffixes = field instanceof GeoPointMapping ? GEO_POINT_SUFFIXES : List.of("");
+        return suffixes.stream().anyMatch(suffix -> hidesPath(schema, field.getName() + suffix));
+    }
+
+    private static boolean hidesPath(Schema schema, String path) {
+        return MappingChanges.selectsPath(schema.getSourceExcludes(), path)
+                || !(schema.getSourceIncludes().isEmpty()
+                        || MappingChanges.selectsPath(schema.getSourceIncludes(), path));
     }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.mapping;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.Field;
@@ -14,6 +15,7 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** A {@code keyword} field. */
 public final class KeywordMapping extends FieldMapping {
@@ -21,6 +23,7 @@ public final class KeywordMapping extends FieldMapping {
     private final int maxLength;
     private final @Nullable String nullValue;
     private final @Nullable Analyzer normalizer;
+    private final List<JsonNode> analysisDefinitions;
     private final double normalizerStepsPerByte;
 
     KeywordMapping(String name, JsonObjectReader parameters, Analyzers analyzers) {
@@ -29,6 +32,8 @@ public final class KeywordMapping extends FieldMapping {
         nullValue = parameters.findString("null_value");
         String normalizerName = parameters.findString("normalizer");
         normalizer = normalizerName == null ? null : analyzers.getNormalizer(normalizerName);
+        analysisDefinitions =
+                normalizerName == null ? List.of() : analyzers.listDefinitions("normalizer", normalizerName);
         normalizerStepsPerByte = normalizer == null ? 0 : AnalysisChain.getStepsPerCharacter(normalizer);
         boolean frequencies =
                 parameters.getChoice("index_options", "docs", "freqs").equals("freqs");
@@ -112,5 +117,10 @@ public final class KeywordMapping extends FieldMapping {
         public InvertableType invertableType() {
             return InvertableType.BINARY;
         }
+    }
+
+    @Override
+    List<JsonNode> listAnalysisDefinitions() {
+        return analysisDefinitions;
     }
 }

@@ -178,15 +178,19 @@ public final class MappingChanges {
         return exposedPatterns;
     }
 
-    /** Returns those of {@code patterns} that may select a path which {@code others} do not. A pattern also selects the paths below its matches. */
+    /** Returns those of {@code patterns} that may select a path which {@code others} do not. */
     private static List<String> listUncoveredPatterns(List<String> patterns, List<String> others) {
         Set<String> otherPatterns = new HashSet<>(others);
         return patterns.stream()
-                .filter(pattern -> !otherPatterns.contains(pattern)
-                        && others.stream()
-                                .noneMatch(other -> Wildcards.matchesWildcard(other, pattern)
-                                        || Wildcards.matchesWildcard(other + ".*", pattern)))
+                .filter(pattern -> !otherPatterns.contains(pattern) && !selectsPath(others, pattern))
                 .toList();
+    }
+
+    /** Returns whether one of the {@code _source} {@code patterns} matches {@code path} or an ancestor of it. */
+    static boolean selectsPath(List<String> patterns, String path) {
+        return patterns.stream()
+                .anyMatch(pattern ->
+                        Wildcards.matchesWildcard(pattern, path) || Wildcards.matchesWildcard(pattern + ".*", path));
     }
 
     /** A template stops copying a value if it changes, if the value gets a mapping, or if its object is no longer dynamic. */

@@ -584,6 +584,10 @@ public final class Schema {
         return root.sourceExcludes();
     }
 
+    public boolean hidesFields() {
+        return !root.sourceIncludes().isEmpty() || !root.sourceExcludes().isEmpty();
+    }
+
     private static List<SortKey> parseSortKeys(JsonNode sort, Map<String, Mapping> mappingsByPath) {
         JsonObjectReader reader = new JsonObjectReader(sort, "index.sort", "illegal_argument_exception");
         List<String> names = reader.listStrings("field");

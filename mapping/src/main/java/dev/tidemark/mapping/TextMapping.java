@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -16,6 +17,7 @@ import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** A {@code text} field. */
 public final class TextMapping extends FieldMapping {
@@ -30,6 +32,7 @@ public final class TextMapping extends FieldMapping {
 
     private final FieldType fieldType = new FieldType();
     private final Analyzer indexAnalyzer;
+    private final List<JsonNode> analysisDefinitions;
     private final Analyzer searchAnalyzer;
     private final int positionGap;
     private final int uncheckedLength;
@@ -41,6 +44,7 @@ public final class TextMapping extends FieldMapping {
         super(name, parameters, false);
         String analyzerName = parameters.getString("analyzer", "default");
         indexAnalyzer = analyzers.getAnalyzer(analyzerName);
+        analysisDefinitions = analyzers.listDefinitions("analyzer", analyzerName);
         searchAnalyzer = analyzers.getAnalyzer(parameters.getString(
                 "search_analyzer", analyzers.getDefaultSearchName(parameters.findString("analyzer"))));
         maxStepsPerByte = AnalysisChain.getStepsPerCharacter(indexAnalyzer);
@@ -148,5 +152,10 @@ public final class TextMapping extends FieldMapping {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    List<JsonNode> listAnalysisDefinitions() {
+        return analysisDefinitions;
     }
 }

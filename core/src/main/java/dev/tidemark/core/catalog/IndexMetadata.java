@@ -99,6 +99,24 @@ public record IndexMetadata(
                 .orElse(generations.getFirst());
     }
 
+    /** Returns the newest generation that no abort can withdraw: the target of a rollback, or else the newest active one. */
+    public Generation getCurrentGeneration() {
+        Generation target = getTargetGeneration();
+        return isRollbackGeneration(target.number()) ? target : getNewestActiveGeneration();
+    }
+
+    /** Returns the generation to which {@code region} has yet to switch, unless that awaits an operator or can be aborted. */
+    public Optional<Generation> findPendingGeneration(String region) {
+        if (rebuild == null || generations.size() == 1) {
+            return Optional.empty();
+        }
+        Optional<Generation> released = rebuild.allowsCutover(region)
+                ? Optional.of(getCurrentGeneration())
+                : Optional.ofNullable(rebuild.missedGenerations().get(region)).flatMap(this::findGeneration);
+        return released.filter(generation ->
+                generation.publicNumber() > getActiveGeneration(region).publicNumber());
+    }
+
     /** Returns the generation that regions keep current after their cutover, for a rollback. */
     public Optional<Generation> findRetainedGeneration() {
         return Optional.ofNullable(rebuild)

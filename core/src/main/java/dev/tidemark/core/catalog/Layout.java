@@ -1,5 +1,11 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.Json;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+
 /**
  * The validated settings and mappings of one generation.
  *
@@ -25,5 +31,22 @@ public record Layout(
 
     public Layout(int shardCount, int replicaCount, boolean allowRecreate, String settingsJson, String mappingsJson) {
         this(shardCount, replicaCount, allowRecreate, settingsJson, mappingsJson, CURRENT_INDEXING_VERSION);
+    }
+
+    /** Returns a SHA-256 digest of all that decides which documents a query matches. Nodes of different releases compare it. */
+    public String computeDefinitionDigest() {
+        byte[] definition = Json.MAPPER
+                .writer()
+                .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                .writeValueAsBytes(Json.MAPPER
+                        .createArrayNode()
+                        .add(indexingVersion)
+                        .add(Json.MAPPER.readTree(mappingsJson))
+                        .add(Json.MAPPER.readTree(settingsJson).get("analysis")));
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(definition));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 }

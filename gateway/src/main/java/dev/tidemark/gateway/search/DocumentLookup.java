@@ -126,11 +126,18 @@ final class DocumentLookup {
                 .writeNumberProperty("_seq_no", document.seqNo())
                 .writeNumberProperty("_primary_term", 1)
                 .writeBooleanProperty("found", true);
-        item.source().writeSource(new BytesRef(document.source()), getSchema(item), output, task::checkDeadline);
+        getSourceFilter(item)
+                .writeSource(new BytesRef(document.source()), getSchema(item), output, task::checkDeadline);
     }
 
     byte[] filterSource(Item item, Put document) {
-        return item.source().filterSource(document.source(), getSchema(item), task::checkDeadline);
+        return getSourceFilter(item).filterSource(document.source(), getSchema(item), task::checkDeadline);
+    }
+
+    private SourceFilter getSourceFilter(Item item) {
+        return item.source()
+                .withPendingMappingFilter(
+                        task.findPendingMappingFilter(session.getCatalog().getIndex(item.indexName())));
     }
 
     private static long estimateHeapBytes(ShardGetRequest.FoundDocuments found) {

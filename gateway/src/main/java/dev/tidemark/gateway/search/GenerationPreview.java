@@ -9,53 +9,31 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RoundLimits;
-import dev.tidemark.index.search.SourceFilter;
-import dev.tidemark.mapping.FieldMapping;
-import dev.tidemark.mapping.GeoPointMapping;
 import dev.tidemark.mapping.HiddenFields;
-import dev.tidemark.mapping.Schema;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Directs one read to the generation with {@code publicNumber}, which its region has built or retained. */
 record GenerationPreview(String indexName, String region, int publicNumber) {
     static final String PARAMETER = "generation";
 
-    private static final List<String> GEO_POINT_SUFFIXES = List.of("", ".lat", ".lon", ".geohash", ".coordinates");
-
     /** {@code adminCheck} gets the name of a feature that needs the role {@code admin}, and may throw. */
     ReadSession wrapSession(ReadSession session, Consumer<String> adminCheck) {
         ReadSession preview = new PreviewSession(session, activateGeneration(session.getCatalog()), region);
-        if (mayRevealMore(getLayout(session), getLayout(preview))) {
+        IndexMetadata index = session.getCatalog().getIndex(indexName);
+        Layout previewed = preview.getActiveGeneration(preview.getCatalog().getIndex(indexName))
+                .layout();
+        if (Stream.concat(Stream.of(session.getActiveGeneration(index)), index.findPendingGeneration(region).stream())
+                .anyMatch(generation -> !HiddenFields.listExposedFields(generation.layout(), previewed)
+                        .isEmpty())) {
             adminCheck.accept("a [generation] that may return fields which the active mapping's [_source] omits");
         }
         return preview;
-    }
-
-    private Layout getLayout(ReadSession session) {
-        return session.getActiveGeneration(session.getCatalog().getIndex(indexName))
-                .layout();
-    }
-
-    private static boolean mayRevealMore(Layout servedLayout, Layout previewedLayout) {
-        Schema served = Schema.of(servedLayout);
-        Schema previewed = Schema.of(previewedLayout);
-        List<String> includes = served.getSourceIncludes();
-        if (includes.isEmpty() && served.getSourceExcludes().isEmpty()) {
-            return false;
-        }
-        return !previewed.getSourceExcludes().containsAll(served.getSourceExcludes())
-                || !(includes.isEmpty() || includes.equals(previewed.getSourceIncludes()))
-                || HiddenFields.mayIndexMore(servedLayout, previewedLayout, field -> isHidden(served, field));
-    }
-
-    private static boolean isHidden(Schema served, FieldMapping field) {
-        List<String> suffixes = field instanceof GeoPointMapping ? GEO_POINT_SUFFIXES : List.of("");
-        return suffixes.stream().anyMatch(suffix -> SourceFilter.hidesPath(served, field.getName() + suffix));
     }
 
     ResponseWriter wrapWriter(ResponseWriter writer) {

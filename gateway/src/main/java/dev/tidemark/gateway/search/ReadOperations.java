@@ -3,7 +3,6 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.gateway.http.RestRequest;
@@ -99,34 +98,27 @@ public final class ReadOperations {
         return new SnapshotSearch(context, indexName, keepAlive.plus(limits.timeout()));
     }
 
-    /** Finds documents to delete, at the watermark of the first successful page of {@code snapshot}. Only that page needs to meet {@code demand}. */
+    /** Searches at the watermark of the first successful page of {@code snapshot}. Only that page needs to meet {@code demand}. */
     public CompletableFuture<ReadResponse> searchSnapshot(
-            SnapshotSearch snapshot,
-            ObjectNode body,
-            Catalog homeCatalog,
-            FreshnessDemand demand,
-            LongConsumer memoryReserver) {
+            SnapshotSearch snapshot, ObjectNode body, FreshnessDemand demand, LongConsumer memoryReserver) {
+
         return executeRead(
                         snapshot.isPinned() ? FreshnessDemand.NONE : demand,
                         memoryReserver,
                         workers,
-                        () -> new Read(snapshot.getIndexName(), (task, session) -> {
-                            if (!snapshot.isPinned()) {
-                                AddedFieldCheck.createCheck(session, snapshot.getIndexName())
-                                        .checkDeletion(body.get("query"), homeCatalog, limits, task.getNowMillis());
-                            }
-                            return snapshot.openSession(task, session)
-                                    .thenComposeAsync(
-                                            pinned -> new SearchOperation(
-                                                            ReadRequests.parseSearch(
-                                                                    snapshot.getIndexName(), Map.of(), body, null),
-                                                            task,
-                                                            pinned,
-                                                            limits,
-                                                            new AtomicLong())
-                                                    .executeSearch(),
-                                            workers);
-                        }))
+                        () -> new Read(
+                                snapshot.getIndexName(),
+                                (task, session) -> snapshot.openSession(task, session)
+                                        .thenComposeAsync(
+                                                pinned -> new SearchOperation(
+                                                                ReadRequests.parseSearch(
+                                                                        snapshot.getIndexName(), Map.of(), body, null),
+                                                                task,
+                                                                pinned,
+                                                                limits,
+                                                                new AtomicLong())
+                                                        .executeSearch(),
+                                                workers)))
                 .thenApply(snapshot::recordResponse);
     }
 
@@ -431,8 +423,7 @@ public final class ReadOperations {
     /** {@code executor} starts each attempt and renders the response, which for a lookup includes its source filter. */
     private CompletableFuture<ReadResponse> executeRead(
             FreshnessDemand demand, LongConsumer memoryReserver, Executor executor, Supplier<Read> parser) {
-        ReadTask task =
-                new ReadTask(context.loop(), repeatCounter, workers, memoryReserver, roleSupplier, limits.timeout());
+        ReadTask task = new ReadTask(context, repeatCounter, workers, memoryReserver, roleSupplier, limits.timeout());
         Read read;
         try {
             read = parser.get();

@@ -1,9 +1,12 @@
 package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.index.search.SourceFilter;
+import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.access.Access;
+import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.Objects;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadTask {
     private final long id = ThreadLocalRandom.current().nextLong();
     private volatile long nowMillis = System.currentTimeMillis();
+    private final String region;
     private final EventLoop clock;
     private final Counter repeatCounter;
     private final Executor workers;
@@ -39,7 +43,7 @@ final class ReadTask {
     private volatile boolean laterRoundFailed;
 
     ReadTask(
-            EventLoop clock,
+            RoleContext context,
             Counter repeatCounter,
             Executor workers,
             LongConsumer memoryReserver,
@@ -51,7 +55,8 @@ final class ReadTask {
         this.workers = workers;
         this.memoryReserver = memoryReserver;
         this.repeatCounter = repeatCounter;
-        this.clock = clock;
+        region = context.node().region();
+        clock = context.loop();
         startNanos = clock.getNanoTime();
     }
 
@@ -88,6 +93,16 @@ final class ReadTask {
         if (filter.ignoresMapping()) {
             requireAdminRole("[_source.ignore_mapping]");
         }
+    }
+
+    /** Returns the {@code _source} filter of the generation that is pending in this region, or null if none hides a field. */
+    @Nullable
+    SourceFilter findPendingMappingFilter(IndexMetadata index) {
+        return index.findPendingGeneration(region)
+                .map(generation -> Schema.of(generation.layout()))
+                .filter(Schema::hidesFields)
+                .map(SourceFilter::createMappingFilter)
+                .orElse(null);
     }
 
     void requireAdminRole(String feature) {

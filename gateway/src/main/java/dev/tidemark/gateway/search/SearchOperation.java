@@ -3,6 +3,7 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
@@ -13,6 +14,7 @@ import dev.tidemark.index.search.SearchDefinition;
 import dev.tidemark.index.search.SearchLimits;
 import dev.tidemark.index.search.ShardSearchRequest;
 import dev.tidemark.index.search.ShardSearchResponse;
+import dev.tidemark.index.search.SourceFilter;
 import dev.tidemark.index.search.aggregation.AggregationReducer;
 import dev.tidemark.mapping.Schema;
 import java.util.List;
@@ -46,6 +48,7 @@ final class SearchOperation {
     private final SearchDefinition definition;
     private final List<ShardId> shards;
     private final String concreteIndexName;
+    private final @Nullable SourceFilter pendingMappingFilter;
     private final AddedFieldCheck addedFieldCheck;
     private final OperationLimits<ShardSearchResponse> roundLimits;
 
@@ -69,6 +72,7 @@ final class SearchOperation {
         task.checkSourceAccess(definition.hitFields().source());
         shards = index.listShards(generation);
         concreteIndexName = index.name();
+        pendingMappingFilter = task.findPendingMappingFilter(index);
         addedFieldCheck = new AddedFieldCheck(index, generation);
         definition.checkQueries(search.json().length, Schema.of(generation.layout()), limits, task.getNowMillis());
         long limit = definition.hitCountLimit();
@@ -118,7 +122,10 @@ final class SearchOperation {
                 nodeShards,
                 search.json(),
                 task.getNowMillis(),
-                exhaustive);
+                exhaustive,
+                pendingMappingFilter,
+                session.getCatalog().supports(ClusterVersion.V0_4),
+                null);
     }
 
     private CompletableFuture<ResponseWriter> mergeResponses(

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.search;
 
+import dev.tidemark.core.catalog.IndexCondition;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
@@ -13,6 +15,7 @@ public final class SnapshotSearch {
     private final String requestedIndexName;
     private final long keepAliveMillis;
     private @Nullable PointInTime point;
+    private @Nullable IndexCondition indexCondition;
     private boolean pinned;
     private long nowMillis;
 
@@ -37,9 +40,19 @@ public final class SnapshotSearch {
             closePoint();
             point = PointInTime.createPoint(requestedIndexName, current).scopeToRequest();
             nowMillis = task.getNowMillis();
+            IndexMetadata index = current.getCatalog().getIndex(requestedIndexName);
+            indexCondition = new IndexCondition(
+                    requestedIndexName,
+                    index.id(),
+                    current.getActiveGeneration(index).layout().computeDefinitionDigest());
         }
         task.setNowMillis(nowMillis);
         return Objects.requireNonNull(point).openSession(context, current, !pinned, keepAliveMillis);
+    }
+
+    /** Returns the condition for writes to the matches, or null if no search has found the index. */
+    public @Nullable IndexCondition findIndexCondition() {
+        return indexCondition;
     }
 
     ReadResponse recordResponse(ReadResponse response) {

@@ -131,7 +131,8 @@ record SubSearches(
                                 explainedId,
                                 json,
                                 task.getNowMillis(),
-                                remainingMillis),
+                                remainingMillis,
+                                task.findPendingMappingFilter(getIndex()) != null),
                         task.<ShardInspectRequest.Result>startOperation(getTimeout(), result -> result.json().length))
                 .thenApplyAsync(
                         responses -> responses.stream()

@@ -2,9 +2,10 @@ package dev.tidemark.gateway.write;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.gateway.http.RestRequest;
@@ -20,6 +21,7 @@ import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -63,8 +65,8 @@ final class DeleteByQuery {
 
     private final RestRequest request;
     private final ReadOperations reads;
-    private final WriteForwarder forwarder;
-    private final WriteOptions options;
+    private final MatchWriter writer;
+    private final Duration timeout;
     private final SnapshotSearch snapshot;
     private final ObjectNode search = Json.MAPPER.createObjectNode();
     private final int pageSize;
@@ -73,30 +75,24 @@ final class DeleteByQuery {
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private String indexName;
 
-    private long generation;
     private long matchCount;
     private long deletedCount;
     private long conflictCount;
     private long batchCount;
     private long lastSeqNo;
 
-    DeleteByQuery(
-            RestRequest request,
-            ReadOperations reads,
-            WriteForwarder forwarder,
-            WriteOptions options,
-            Settings settings) {
+    DeleteByQuery(RestRequest request, ReadOperations reads, MatchWriter writer, Duration timeout, Settings settings) {
         this.request = request;
         this.reads = reads;
-        this.forwarder = forwarder;
-        this.options = new WriteOptions(WriteOptions.Refresh.FALSE, options.timeout());
+        this.writer = writer;
+        this.timeout = timeout;
         long bytesPerHit = OVERHEAD_BYTES_PER_HIT + ID_COPY_COUNT * settings.get(CoreSettings.MAX_ID_BYTES);
         pageSize = Math.clamp(
                 MAX_PAGE_BYTES / bytesPerHit, 1, Math.min(PAGE_SIZE, settings.get(CoreSettings.MAX_RESULT_WINDOW)));
         // One reservation serves all pages, so that a lack of memory cannot end the request half-way.
         request.reserveMemory(pageSize * bytesPerHit);
         indexName = request.getIndexName();
-        snapshot = reads.createSnapshotSearch(indexName, options.timeout().plus(KEEP_ALIVE_MARGIN));
+        snapshot = reads.createSnapshotSearch(indexName, timeout.plus(KEEP_ALIVE_MARGIN));
         ObjectNode json = request.parseBodyObject();
         String maxDocs = request.getParameters().get("max_docs");
         if (maxDocs != null
@@ -138,98 +134,88 @@ final class DeleteByQuery {
     }
 
     /** Returns the position of the last saved delete, or 0. */
-    CompletableFuture<Long> deleteMatches(Catalog homeCatalog, FreshnessDemand demand, Executor workers) {
-        return deleteRemainingMatches(homeCatalog, demand, workers).whenComplete((_, _) -> snapshot.closePoint());
+    CompletableFuture<Long> deleteMatches(FreshnessDemand demand, Executor workers) {
+        return deleteRemainingMatches(demand, workers)
+                .whenComplete((_, _) -> snapshot.closePoint())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Futures.unwrapFailure(failure) instanceof ApiException error
+                                ? addDeletedCount(error)
+                                : failure));
     }
 
-    private CompletableFuture<Long> deleteRemainingMatches(
-            Catalog homeCatalog, FreshnessDemand demand, Executor workers) {
+    private CompletableFuture<Long> deleteRemainingMatches(FreshnessDemand demand, Executor workers) {
         long size = Math.min(pageSize, maxDeletedCount - deletedCount);
         search.put("size", size);
-        return readPage(
-                        homeCatalog,
-                        demand,
-                        workers,
-                        System.nanoTime() + options.timeout().toNanos())
-                .thenComposeAsync(
-                        response -> {
-                            JsonNode page = Json.MAPPER.readTree(response.body());
-                            checkPage(response, page);
-                            List<JsonNode> hits =
-                                    page.at("/hits/hits").valueStream().toList();
-                            if (hits.isEmpty()) {
-                                return CompletableFuture.completedFuture(lastSeqNo);
-                            }
-                            indexName = hits.getFirst().get("_index").asString();
-                            search.set("search_after", hits.getLast().get("sort"));
-                            List<WriteOperation> deletes =
-                                    hits.stream().map(this::createDelete).toList();
-                            // The snapshot of an abandoned request may hold what its client has written since.
-                            return request.confirmConnection()
-                                    .thenComposeAsync(_ -> forwarder.sendOperations(deletes, options), workers)
-                                    .thenComposeAsync(
-                                            results -> {
-                                                countResults(deletes, results);
-                                                return failures.isEmpty()
-                                                                && hits.size() == size
-                                                                && deletedCount < maxDeletedCount
-                                                                && !request.isDisconnected()
-                                                        ? deleteRemainingMatches(homeCatalog, demand, workers)
-                                                        : CompletableFuture.completedFuture(lastSeqNo);
-                                            },
-                                            workers);
-                        },
-                        workers);
+        return readPage(demand, workers, System.nanoTime() + timeout.toNanos())
+                .thenComposeAsync(response -> deletePage(response, workers), workers)
+                .thenCompose(hitCount -> failures.isEmpty()
+                                && hitCount == size
+                                && deletedCount < maxDeletedCount
+                                && !request.isDisconnected()
+                        ? deleteRemainingMatches(demand, workers)
+                        : CompletableFuture.completedFuture(lastSeqNo));
+    }
+
+    /** Returns the page's hit count. */
+    private CompletableFuture<Integer> deletePage(ReadResponse response, Executor workers) {
+        JsonNode page = Json.MAPPER.readTree(response.body());
+        List<JsonNode> hits = page.at("/hits/hits").valueStream().toList();
+        IndexCondition condition = snapshot.findIndexCondition();
+        if (hits.isEmpty()) {
+            boolean dependsOnDefinition = batchCount == 0 && (response.status() == 200 || response.status() == 400);
+            return (dependsOnDefinition && condition != null
+                            ? writer.checkCondition(condition)
+                            : CompletableFuture.allOf())
+                    .thenRun(() -> checkPage(response, page))
+                    .thenApply(_ -> 0);
+        }
+        checkPage(response, page);
+        indexName = hits.getFirst().get("_index").asString();
+        search.set("search_after", hits.getLast().get("sort"));
+        List<WriteOperation> deletes = hits.stream().map(this::createDelete).toList();
+        return writer.sendPage(Objects.requireNonNull(condition), deletes)
+                .thenAcceptAsync(results -> countResults(deletes, results), workers)
+                .thenApply(_ -> hits.size());
     }
 
     /** Repeats a search that may succeed later. Before the first page, a 503 goes to the client, which has lost nothing. */
-    private CompletableFuture<ReadResponse> readPage(
-            Catalog homeCatalog, FreshnessDemand demand, Executor workers, long deadlineNanos) {
-        return reads.searchSnapshot(snapshot, search, homeCatalog, demand, _ -> {})
-                .thenCompose(response -> {
-                    CompletableFuture<ReadResponse> result = CompletableFuture.completedFuture(response);
-                    boolean retryable = response.status() == 429 || (response.status() == 503 && batchCount > 0);
-                    return retryable && System.nanoTime() - deadlineNanos < 0 && !request.isDisconnected()
-                            ? result.thenComposeAsync(
-                                    _ -> readPage(homeCatalog, demand, workers, deadlineNanos),
-                                    CompletableFuture.delayedExecutor(
-                                            RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, workers))
-                            : result;
-                });
+    private CompletableFuture<ReadResponse> readPage(FreshnessDemand demand, Executor workers, long deadlineNanos) {
+        return reads.searchSnapshot(snapshot, search, demand, _ -> {}).thenCompose(response -> {
+            CompletableFuture<ReadResponse> result = CompletableFuture.completedFuture(response);
+            boolean retryable = response.status() == 429 || (response.status() == 503 && batchCount > 0);
+            return retryable && System.nanoTime() - deadlineNanos < 0 && !request.isDisconnected()
+                    ? result.thenComposeAsync(
+                            _ -> readPage(demand, workers, deadlineNanos),
+                            CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, workers))
+                    : result;
+        });
     }
 
     private void checkPage(ReadResponse response, JsonNode page) {
-        if (batchCount > 0 && response.generation() != generation && response.generation() != 0) {
-            throw createError(
-                    409, "rebuild_conflict_exception", "index [" + indexName + "] switched to another generation");
-        }
-        generation = response.generation();
         if (response.status() != 200) {
             String type = page.at("/error/type").asString();
             String reason = page.at("/error/reason").asString();
             // A client would take status 404 for an index without matches, and repeat the request after a 503.
             throw type.equals("search_context_missing_exception")
-                    ? createError(409, type, "the request has lost its snapshot: " + reason)
-                    : createError(response.status(), type, reason);
+                    ? new ApiException(409, type, "the request has lost its snapshot: " + reason)
+                    : new ApiException(response.status(), type, reason);
         }
-        try {
-            request.authorizeRequest();
-        } catch (ApiException e) {
-            throw createError(e.getStatus(), e.getType(), e.getReason());
-        }
+        request.authorizeRequest();
     }
 
-    private ApiException createError(int status, String type, String reason) {
-        return new ApiException(
-                status,
-                type,
-                deletedCount == 0 ? reason : reason + "; " + deletedCount + " documents were deleted before that");
+    private ApiException addDeletedCount(ApiException error) {
+        return deletedCount == 0
+                ? error
+                : new ApiException(
+                        error.getStatus(),
+                        error.getType(),
+                        error.getReason() + "; " + deletedCount + " documents were deleted before that");
     }
 
     private WriteOperation createDelete(JsonNode hit) {
         return new WriteOperation(
                 WriteOperation.Type.DELETE,
-                indexName,
+                request.getIndexName(),
                 hit.get("_id").asString(),
                 new byte[0],
                 new WriteCondition(
@@ -258,15 +244,21 @@ final class DeleteByQuery {
                         .put("reason", error.reason());
             }
         }
+        for (WriteResult result : results) {
+            ApiError error = result.error();
+            if (error != null && error.type().equals(IndexCondition.ERROR_TYPE)) {
+                throw error.toException();
+            }
+        }
     }
 
     RestResponse formatResult(long tookMs, boolean timedOut) {
         if (timedOut && failures.isEmpty()) {
-            throw createError(
+            throw addDeletedCount(new ApiException(
                     504,
                     "timeout_exception",
                     "the deletes are saved up to seq_no [" + lastSeqNo
-                            + "], but were not searchable in this region within [timeout]");
+                            + "], but were not searchable in this region within [timeout]"));
         }
         ObjectNode body = Json.MAPPER
                 .createObjectNode()

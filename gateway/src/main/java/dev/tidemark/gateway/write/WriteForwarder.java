@@ -58,7 +58,7 @@ final class WriteForwarder {
         return sendRequest(new WriteRequest(operations, options.forcesRefresh()), options.timeout());
     }
 
-    private CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, Duration timeout) {
+    CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, Duration timeout) {
         return sender.sendRequest(request, timeout)
                 .exceptionally(failure -> Collections.nCopies(
                         request.operations().size(), WriteResult.ofFailure(classifyFailure(failure))));

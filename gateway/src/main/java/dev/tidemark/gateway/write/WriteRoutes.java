@@ -16,12 +16,10 @@ import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.protocol.access.Access;
-import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteSender;
-import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -156,10 +154,15 @@ public final class WriteRoutes {
     private CompletableFuture<RestResponse> deleteByQuery(RestRequest request) {
         long startNanos = loop.getNanoTime();
         WriteOptions options = WriteOptions.parseOptions(request, defaultTimeout);
-        DeleteByQuery operation = new DeleteByQuery(request, reads, forwarder, options, settings);
+        DeleteByQuery operation = new DeleteByQuery(
+                request,
+                reads,
+                new MatchWriter(request, home, forwarder, options.timeout(), workers),
+                options.timeout(),
+                settings);
         FreshnessDemand demand = protocol.parseDemand(request);
-        return home.callLeader(Lane.REQUEST, new GetCatalogRequest(), true, options.timeout())
-                .thenComposeAsync(current -> operation.deleteMatches(current.catalog(), demand, workers), workers)
+        return operation
+                .deleteMatches(demand, workers)
                 .thenCompose(lastSeqNo -> lastSeqNo == 0 || options.refresh() == WriteOptions.Refresh.FALSE
                         ? CompletableFuture.completedFuture(false)
                         : request.cancelOnDisconnect(waiter.awaitSearchable(

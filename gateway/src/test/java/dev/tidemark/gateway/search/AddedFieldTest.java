@@ -78,12 +78,6 @@ class AddedFieldTest {
             }
         }
         assertThat(index.searchIds("{'match_all': {}}")).containsExactly(1);
-
-        assertStatus(
-                "_delete_by_query",
-                "{'query': {'multi_match': {'query': 'lamp', 'fields': ['title', 'other', 'seller.n*']}}}",
-                200);
-        assertThat(index.searchIds("{'match_all': {}}")).isEmpty();
     }
 
     @Test

@@ -52,10 +52,38 @@ class GenerationPreviewTest {
         assertAdminCheck(prefix + activeProperties + "}", prefix + previewedProperties + "}", needsAdmin);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'properties': {'a': {'type': 'keyword', 'normalizer': 'masked'}}                                          | true
+            'properties': {'a': {'type': 'text'}}                                                                     | true
+            'properties': {'a': {'type': 'keyword', 'fields': {'words': {'type': 'text'}}}}                           | true
+            'properties': {'a': {'type': 'keyword', 'copy_to': 'b'}, 'b': {'type': 'text'}}                           | true
+            'properties': {'b': {'type': 'text'}}, 'dynamic_templates': [{'all': {'mapping': {'copy_to': 'b'}}}]      | true
+            'properties': {'a': {'type': 'text', 'analyzer': 'english'}, 'b': {'type': 'text'}}                       | false
+            'properties': {'a': {'type': 'keyword'}, 'b': {'type': 'keyword', 'normalizer': 'masked'}}                | false
+            """)
+    void needsAnAdminIfItAnalyzesAHiddenFieldDifferently(String mappings, boolean needsAdmin) {
+        String definition = """
+                {'mappings': {'_source': {'excludes': ['a']}, %s}, 'settings': {'analysis': {
+                  'char_filter': {'mask': {'type': 'pattern_replace', 'pattern': 'FIRST'}},
+                  'filter': {'mask': {'type': 'pattern_replace', 'pattern': 'SECOND'}},
+                  'normalizer': {'masked': {'char_filter': ['mask'], 'filter': ['mask']}},
+                  'analyzer': {'default': {'tokenizer': 'standard', 'char_filter': 'mask', 'filter': 'lowercase, mask'}}}}}""".formatted(mappings);
+
+        assertPreviewAccess(definition, definition.replace("FIRST", "x"), needsAdmin);
+        assertPreviewAccess(definition, definition.replace("SECOND", "x"), needsAdmin);
+        assertPreviewAccess(definition, definition, false);
+    }
+
     private static void assertAdminCheck(String activeMappings, String previewedMappings, boolean needsAdmin) {
-        Generation active = createGeneration(1, activeMappings);
+        assertPreviewAccess(
+                "{'mappings': " + activeMappings + "}", "{'mappings': " + previewedMappings + "}", needsAdmin);
+    }
+
+    private static void assertPreviewAccess(String activeDefinition, String previewedDefinition, boolean needsAdmin) {
+        Generation active = createGeneration(1, activeDefinition);
         IndexMetadata index = new IndexMetadata(
-                1, "items", List.of(active, createGeneration(2, previewedMappings)), Map.of("eu", 1), null);
+                1, "items", List.of(active, createGeneration(2, previewedDefinition)), Map.of("eu", 1), null);
         Catalog catalog =
                 Catalog.create(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);
         ReadSession session = (ReadSession) Proxy.newProxyInstance(
@@ -67,9 +95,8 @@ class GenerationPreviewTest {
         assertThat(checkedFeatures).hasSize(needsAdmin ? 1 : 0);
     }
 
-    private static Generation createGeneration(int number, String mappings) {
-        Layout layout =
-                Layouts.parseLayout(SearchFixture.parseJson("{'mappings': " + mappings + "}"), null, Settings.DEFAULTS);
+    private static Generation createGeneration(int number, String definition) {
+        Layout layout = Layouts.parseLayout(SearchFixture.parseJson(definition), null, Settings.DEFAULTS);
         return new Generation(
                 number,
                 1,

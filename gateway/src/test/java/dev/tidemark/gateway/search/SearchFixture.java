@@ -7,6 +7,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -74,6 +75,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
@@ -194,6 +196,14 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         IndexMetadata rebuilding = index.withGenerations(
                 List.of(index.generations().getFirst(), target), Map.of("eu", 1, "us", otherRegionGeneration), rebuild);
         catalog = Catalog.create(3, History.EMPTY, previous.topology(), List.of(rebuilding), Settings.DEFAULTS);
+    }
+
+    void setClusterVersion(ClusterVersion version) {
+        catalog = catalog.withClusterVersion(version);
+    }
+
+    void updateIndex(UnaryOperator<IndexMetadata> update) {
+        catalog = catalog.replaceIndex(update.apply(catalog.getIndex("items")), catalog.seqNo() + 1);
     }
 
     /** Parses JSON that is written with single quotes. */

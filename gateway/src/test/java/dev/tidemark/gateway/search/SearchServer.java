@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord;
@@ -41,8 +42,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -145,6 +148,14 @@ final class SearchServer implements HomeClient, AutoCloseable {
     }
 
     private WriteResponse applyDeletes(WriteRequest request) {
+        Optional<ApiError> violation = Optional.ofNullable(request.indexCondition())
+                .filter(_ -> homeCatalog.supports(ClusterVersion.V0_4))
+                .flatMap(condition -> condition.findViolation(homeCatalog));
+        if (violation.isPresent()) {
+            return new WriteResponse(
+                    Collections.nCopies(request.operations().size(), WriteResult.ofFailure(violation.get())),
+                    TIMESTAMP);
+        }
         // The watermark never reaches this position, so a refresh times out.
         long seqNo = 2 * fixture.getWatermark();
         if (!request.operations().isEmpty()) {

@@ -4,14 +4,13 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.mapping.MappingChanges;
-import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.HiddenFields;
 import dev.tidemark.protocol.home.RebuildOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an unconfirmed rollback to a generation that returns fields which the serving one hides.
+ * Refuses an unconfirmed rollback to a generation that may reveal more of the fields which the serving one hides.
  *
  * @param region the one region that returns, or null if all do
  */
@@ -21,12 +20,12 @@ public record RollbackCheck(String indexName, @Nullable String region, boolean c
         IndexMetadata index = next.getIndex(indexName);
         Generation restored = region == null ? index.getTargetGeneration() : index.getActiveGeneration(region);
         Generation serving = current.getIndex(indexName).getNewestActiveGeneration();
-        List<String> exposedPatterns =
-                MappingChanges.listExposedPatterns(Schema.of(serving.layout()), Schema.of(restored.layout()));
-        if (!confirmsSourceChange && !exposedPatterns.isEmpty()) {
-            throw ApiException.illegalArgument("the previous layout exposes the hidden fields " + exposedPatterns
-                    + "; confirm the rollback with the parameter " + RebuildOptions.CONFIRMED_FIELDS_KEY
-                    + "=_source (--confirm-field-changes of tidemark rebuild)");
+        List<String> exposedFields = HiddenFields.listExposedFields(serving.layout(), restored.layout());
+        if (!confirmsSourceChange && !exposedFields.isEmpty()) {
+            throw ApiException.illegalArgument(
+                    "the previous layout returns, or indexes differently, the hidden fields " + exposedFields
+                            + "; confirm the rollback with the parameter " + RebuildOptions.CONFIRMED_FIELDS_KEY
+                            + "=_source (--confirm-field-changes of tidemark rebuild)");
         }
         return next;
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.home.write.SourceChecks;
 import dev.tidemark.protocol.home.WriteDelivery;
 import dev.tidemark.protocol.home.WriteOperation;
@@ -7,6 +8,7 @@ import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A write request between its arrival and its response. Confined to the event loop, except for its operations and their checks. */
 final class PendingRequest {
@@ -32,6 +34,7 @@ final class PendingRequest {
     private final boolean tickRequested;
     private final boolean coalesced;
     private final WriteDelivery delivery;
+    private final @Nullable IndexCondition indexCondition;
     private final long arrivalNanos;
     private final WriteResult[] results;
     private final CompletableFuture<List<WriteResult>> response = new CompletableFuture<>();
@@ -52,6 +55,7 @@ final class PendingRequest {
         operations = request.operations();
         tickRequested = request.tickRequested();
         coalesced = request.coalesced();
+        indexCondition = request.indexCondition();
         this.arrivalNanos = arrivalNanos;
         results = committedResults.toArray(new WriteResult[operations.size()]);
         takenCount = committedResults.size();
@@ -70,6 +74,11 @@ final class PendingRequest {
 
     boolean isCoalesced() {
         return coalesced;
+    }
+
+    @Nullable
+    IndexCondition findIndexCondition() {
+        return indexCondition;
     }
 
     long getArrivalNanos() {

@@ -1,6 +1,8 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
@@ -87,9 +89,8 @@ final class WritePreparer {
         Set<PendingRequest> deferredRequests = new HashSet<>();
         for (int index = 0; index < items.size() && loadedBytes < MAX_LOADED_BYTES; index++) {
             PendingRequest request = items.get(index).request();
-            PreparedWrite write = deferredRequests.contains(request)
-                    ? DEFERRED_WRITE
-                    : prepareWrite(items.get(index).getOperation(), schema, request.getSourceChecks());
+            PreparedWrite write =
+                    deferredRequests.contains(request) ? DEFERRED_WRITE : prepareItem(items.get(index), schema);
             if (write.resolution() instanceof Resolution.Deferred) {
                 deferredRequests.add(request);
             }
@@ -108,6 +109,15 @@ final class WritePreparer {
                 loadedBytes += prepareWrite(remaining.next(), schema, recorder).loadedBytes();
             } while (remaining.hasNext() && loadedBytes < MAX_LOADED_BYTES && hasTimeLeft.getAsBoolean());
         });
+    }
+
+    private PreparedWrite prepareItem(PendingRequest.Item item, WriteSchema schema) {
+        IndexCondition condition = item.request().findIndexCondition();
+        ApiError violation =
+                condition == null ? null : schema.findViolation(condition).orElse(null);
+        return violation == null
+                ? prepareWrite(item.getOperation(), schema, item.request().getSourceChecks())
+                : new PreparedWrite(null, 0, Resolution.ofFailure(violation.toException()), 0);
     }
 
     private PreparedWrite prepareWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {

@@ -17,8 +17,7 @@ public final class SourceErrorRedaction {
     public static boolean isRequired(IndexMetadata index) {
         return index.generations().stream()
                 .map(generation -> Schema.of(generation.layout()))
-                .anyMatch(schema -> !schema.getSourceIncludes().isEmpty()
-                        || !schema.getSourceExcludes().isEmpty());
+                .anyMatch(Schema::hidesFields);
     }
 
     public static String redactReason(String reason) {

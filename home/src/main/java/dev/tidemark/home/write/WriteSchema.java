@@ -1,10 +1,13 @@
 package dev.tidemark.home.write;
 
+import dev.tidemark.core.ApiError;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The indexes and limits that writes are checked against under one catalog. Thread-safe. */
@@ -14,6 +17,7 @@ public final class WriteSchema {
     private final int maxIdBytes;
     private final boolean relaxesStrict;
     private final Map<String, IndexRules> rulesByIndexName = new ConcurrentHashMap<>();
+    private final Map<IndexCondition, Optional<ApiError>> violationsByCondition = new ConcurrentHashMap<>();
 
     /** With {@code relaxesStrict}, every replica must index the mapped fields of a document that violates {@code dynamic: strict}. */
     public WriteSchema(Catalog catalog, Settings settings, boolean relaxesStrict) {
@@ -34,6 +38,10 @@ public final class WriteSchema {
 
     boolean supports(ClusterVersion version) {
         return catalog.supports(version);
+    }
+
+    public Optional<ApiError> findViolation(IndexCondition condition) {
+        return violationsByCondition.computeIfAbsent(condition, _ -> condition.findViolation(catalog));
     }
 
     int getMaxIdBytes() {

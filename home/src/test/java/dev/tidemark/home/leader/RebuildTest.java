@@ -548,6 +548,24 @@ class RebuildTest {
     }
 
     @Test
+    void requiresAConfirmationForARollbackThatUnmasksAHiddenField() {
+        String definition = """
+                {'keep_previous':'1h','confirm_field_changes':['price'],
+                 'mappings':{'_source':{'excludes':['email']},'properties':{'email':{'type':'keyword','normalizer':'masked'}}},
+                 'settings':{'analysis':{'normalizer':{'masked':{'char_filter':['mask']}},
+                   'char_filter':{'mask':{'type':'pattern_replace','pattern':'PATTERN'}}}}}""";
+        for (String pattern : List.of(" ", "^[^@]+")) {
+            beginRebuild(definition.replace("PATTERN", pattern));
+            List.of("us", "eu").forEach(this::reportReady);
+        }
+
+        assertFailure(new RollBackRebuildRequest(INDEX_NAME), 400);
+
+        home.call(new RollBackRebuildRequest(INDEX_NAME, true));
+        assertThat(getIndex().getTargetGeneration().number()).isEqualTo(2);
+    }
+
+    @Test
     void acceptsANewHiddenFieldOfAStrictMappingOnlyOnceEveryRegionHidesIt() {
         home.announceFeatureVersions(1);
         beginRebuild("{'confirm_field_changes':['price'],'mappings':{'dynamic':'strict'}}");

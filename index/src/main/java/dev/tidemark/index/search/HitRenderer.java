@@ -15,6 +15,7 @@ import tools.jackson.core.JsonGenerator;
 final class HitRenderer implements AutoCloseable {
     private final String indexName;
     private final SearchDefinition.HitFields fields;
+    private final SourceFilter sourceFilter;
     private final HitOrder order;
     private final List<Segment> segments;
     private final @Nullable BinaryDocValues[] sources;
@@ -22,7 +23,7 @@ final class HitRenderer implements AutoCloseable {
     private final JsonOutput output;
 
     HitRenderer(
-            String indexName,
+            ShardSearchRequest request,
             SearchDefinition.HitFields fields,
             HitOrder order,
             List<Segment> segments,
@@ -33,7 +34,8 @@ final class HitRenderer implements AutoCloseable {
             budget.addBytes(byteCount);
             deadline.throwIfExpired();
         });
-        this.indexName = indexName;
+        indexName = request.indexName();
+        sourceFilter = fields.source().withPendingMappingFilter(request.pendingMappingFilter());
         this.fields = fields;
         this.order = order;
         this.segments = segments;
@@ -65,12 +67,12 @@ final class HitRenderer implements AutoCloseable {
             } else {
                 generator.writeNumberProperty("_score", hit.score());
             }
-            fields.source().writeSource(content.source(), fields.schema(), output, deadlineCheck);
+            sourceFilter.writeSource(content.source(), fields.schema(), output, deadlineCheck);
             if (fields.details() != null) {
                 fields.details()
                         .writeDetails(
                                 content,
-                                source -> fields.source().applyMappingFilter(source, fields.schema(), deadlineCheck),
+                                source -> sourceFilter.applyMappingFilter(source, fields.schema(), deadlineCheck),
                                 generator,
                                 deadlineCheck);
             }

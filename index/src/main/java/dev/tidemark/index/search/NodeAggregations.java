@@ -31,6 +31,7 @@ final class NodeAggregations implements AggregationContext {
     private final FetchBudget fetchBudget;
     private final SearchDeadline deadline;
     private final AggregationCache cache;
+    private final boolean allowsLargeHistogramKeys;
     private final IdentityHashMap<Query, QueryPlans> plans = new IdentityHashMap<>(4);
 
     NodeAggregations(
@@ -39,7 +40,9 @@ final class NodeAggregations implements AggregationContext {
             SearchLimits limits,
             FetchBudget fetchBudget,
             SearchDeadline deadline,
-            AggregationCache cache) {
+            AggregationCache cache,
+            boolean allowsLargeHistogramKeys) {
+        this.allowsLargeHistogramKeys = allowsLargeHistogramKeys;
         this.parser = parser;
         this.planners = planners;
         bucketBudget = new BucketBudget(SearchSettings.MAX_COLLECTED_BUCKETS.key(), limits.maxCollectedBuckets());
@@ -113,6 +116,11 @@ final class NodeAggregations implements AggregationContext {
     @Override
     public Query parseQuery(JsonNode query) {
         return parser.parseQuery(query);
+    }
+
+    @Override
+    public boolean allowsLargeHistogramKeys() {
+        return allowsLargeHistogramKeys;
     }
 
     @Override

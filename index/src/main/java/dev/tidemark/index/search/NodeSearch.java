@@ -90,7 +90,8 @@ final class NodeSearch {
             Query query = parser.parseQuery(search.query());
             Query hitQuery =
                     search.postFilter() == null ? query : addFilter(query, parser.parseQuery(search.postFilter()));
-            UnmappedFieldCheck unmappedFields = new UnmappedFieldCheck(views, deadline);
+            UnmappedFieldCheck unmappedFields =
+                    new UnmappedFieldCheck(views, request.pendingMappingFilter() != null, deadline);
             if (search.hitFields().details() != null) {
                 unmappedFields.checkPatterns(
                         schema, search.hitFields().details().getFieldPatterns());
@@ -122,8 +123,14 @@ final class NodeSearch {
 
     private ShardSearchResponse executeQueries(QueryParser parser, Query query, Query hitQuery, HitOrder order) {
         KeyPattern.compilePatterns(search.keyPatterns(), deadline::throwIfExpired, fetchBudget::addWorkingBytes);
-        NodeAggregations aggregations =
-                new NodeAggregations(parser, this::getPlanner, limits, fetchBudget, deadline, aggregationCache);
+        NodeAggregations aggregations = new NodeAggregations(
+                parser,
+                this::getPlanner,
+                limits,
+                fetchBudget,
+                deadline,
+                aggregationCache,
+                request.allowsLargeHistogramKeys());
         AggregationPass pass = search.aggregations().isEmpty() ? null : aggregations.createMatchPass(search, query);
         boolean counted = pass != null && search.postFilter() == null;
         long docCount = 0;
@@ -207,7 +214,7 @@ final class NodeSearch {
         }
         List<byte[]> hits = new ArrayList<>(candidates.size());
         try (HitRenderer renderer =
-                new HitRenderer(request.indexName(), search.hitFields(), order, segments, deadline, fetchBudget)) {
+                new HitRenderer(request, search.hitFields(), order, segments, deadline, fetchBudget)) {
             for (Candidate candidate : candidates) {
                 byte[] json = OMITTED_HIT;
                 if (hits.size() >= firstRendered && hits.size() < renderedEnd) {

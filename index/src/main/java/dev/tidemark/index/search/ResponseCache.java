@@ -38,6 +38,7 @@ final class ResponseCache {
             return request.exhaustive() == other.exhaustive()
                     && request.shards().equals(other.shards())
                     && request.indexName().equals(other.indexName())
+                    && Objects.equals(request.pendingMappingFilter(), other.pendingMappingFilter())
                     && Arrays.equals(request.body(), other.body());
         }
     }

@@ -18,7 +18,8 @@ public record ShardInspectRequest(
         @Nullable String explainedId,
         byte[] body,
         long nowMillis,
-        long timeoutMillis)
+        long timeoutMillis,
+        boolean hasPendingMappingFilter)
         implements Request<ShardInspectRequest.Result> {
     public record Result(byte[] json) {}
 

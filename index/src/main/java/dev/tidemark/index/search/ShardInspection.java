@@ -47,7 +47,7 @@ final class ShardInspection {
                     } else {
                         QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis());
                         Query query = parser.parseQuery(body);
-                        new UnmappedFieldCheck(List.of(view), deadline)
+                        new UnmappedFieldCheck(List.of(view), request.hasPendingMappingFilter(), deadline)
                                 .checkPatterns(schema, parser.getFieldPatterns());
                         explainScore(query, id, searcher, budget, generator);
                     }

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param nowMillis the value of {@code now} in date math, the same on all nodes
  * @param exhaustive false lets the node omit hit contents, counts and buckets that the merged response is unlikely to
  *     need. The gateway detects when it does need them, and fetches the hits, or repeats the search with true.
+ * @param pendingMappingFilter see {@link SourceFilter}; a node of release 0.3.0 ignores it
+ * @param allowsLargeHistogramKeys false while a gateway may run release 0.3.0, which misreads the key of a bucket 2^62 intervals from the offset
  * @param fetch if present, the node returns only these hits of its earlier response, and does not search again
  */
 public record ShardSearchRequest(
@@ -23,6 +25,8 @@ public record ShardSearchRequest(
         byte[] body,
         long nowMillis,
         boolean exhaustive,
+        @Nullable SourceFilter pendingMappingFilter,
+        boolean allowsLargeHistogramKeys,
         @Nullable Fetch fetch)
         implements Request<ShardSearchResponse> {
     /** Some of the keys and addresses of a {@link ShardSearchResponse}. */
@@ -36,11 +40,21 @@ public record ShardSearchRequest(
             byte[] body,
             long nowMillis,
             boolean exhaustive) {
-        this(searchId, watermark, indexName, shards, body, nowMillis, exhaustive, null);
+        this(searchId, watermark, indexName, shards, body, nowMillis, exhaustive, null, true, null);
     }
 
     public ShardSearchRequest withFetch(Fetch newFetch) {
-        return new ShardSearchRequest(searchId, watermark, indexName, shards, body, nowMillis, true, newFetch);
+        return new ShardSearchRequest(
+                searchId,
+                watermark,
+                indexName,
+                shards,
+                body,
+                nowMillis,
+                true,
+                pendingMappingFilter,
+                allowsLargeHistogramKeys,
+                newFetch);
     }
 
     @Override

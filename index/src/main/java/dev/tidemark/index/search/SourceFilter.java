@@ -6,7 +6,6 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.mapping.Schema;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -21,8 +20,14 @@ import tools.jackson.databind.util.RawValue;
  * The {@code _source} parameter: which paths of a document are returned. A pattern may contain {@code *}.
  *
  * @param ignoresMapping whether the paths that the mapping's {@code _source} omits are returned too
+ * @param pendingMappingFilter that of a generation to which the region has yet to switch; it applies besides the mapping's
  */
-public record SourceFilter(boolean enabled, List<String> includes, List<String> excludes, boolean ignoresMapping) {
+public record SourceFilter(
+        boolean enabled,
+        List<String> includes,
+        List<String> excludes,
+        boolean ignoresMapping,
+        @Nullable SourceFilter pendingMappingFilter) {
     public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
     private static final int MAX_PATTERN_COUNT = 1024;
     private static final int MAX_PATTERN_LENGTH = 4096;
@@ -34,7 +39,15 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     }
 
     public SourceFilter(boolean enabled, List<String> includes, List<String> excludes) {
-        this(enabled, includes, excludes, false);
+        this(enabled, includes, excludes, false, null);
+    }
+
+    public static SourceFilter createMappingFilter(Schema schema) {
+        return new SourceFilter(true, schema.getSourceIncludes(), schema.getSourceExcludes());
+    }
+
+    public SourceFilter withPendingMappingFilter(@Nullable SourceFilter filter) {
+        return new SourceFilter(enabled, includes, excludes, ignoresMapping, filter);
     }
 
     /** Reads the {@code _source} parameter of {@code parent}. */
@@ -54,7 +67,8 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
                 true,
                 readPatterns(reader, value.has("include") ? "include" : "includes"),
                 readPatterns(reader, value.has("exclude") ? "exclude" : "excludes"),
-                reader.getBoolean("ignore_mapping", false));
+                reader.getBoolean("ignore_mapping", false),
+                null);
         reader.rejectUnreadKeys();
         return filter;
     }
@@ -72,21 +86,13 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     public void writeSource(BytesRef source, Schema schema, JsonOutput output, Runnable deadlineCheck) {
         if (enabled) {
             output.getGenerator().writeName("_source");
-            boolean whole = !hasPatterns() && !getMappingFilter(schema).hasPatterns();
+            boolean whole =
+                    !hasPatterns() && (ignoresMapping || (!schema.hidesFields() && pendingMappingFilter == null));
             output.writeRawValue(
                     whole
                             ? source
                             : new BytesRef(filterSource(BytesRef.deepCopyOf(source).bytes, schema, deadlineCheck)));
         }
-    }
-
-    /** Returns whether the {@code _source} patterns of {@code schema} omit a scalar at {@code path}. */
-    public static boolean hidesPath(Schema schema, String path) {
-        StringBuilder key = new StringBuilder(path).append('.');
-        Predicate<List<String>> matches = patterns ->
-                PathMatcher.compilePatterns(patterns).enterKey(key, 0, () -> {}).matched();
-        return matches.test(schema.getSourceExcludes())
-                || !(schema.getSourceIncludes().isEmpty() || matches.test(schema.getSourceIncludes()));
     }
 
     private boolean hasPatterns() {
@@ -100,11 +106,11 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
 
     /** Returns {@code source} itself if the mapping hides nothing from this filter. */
     byte[] applyMappingFilter(byte[] source, Schema schema, Runnable deadlineCheck) {
-        return getMappingFilter(schema).filterSource(source, deadlineCheck);
-    }
-
-    private SourceFilter getMappingFilter(Schema schema) {
-        return ignoresMapping ? ALL : new SourceFilter(true, schema.getSourceIncludes(), schema.getSourceExcludes());
+        if (ignoresMapping) {
+            return source;
+        }
+        byte[] filtered = createMappingFilter(schema).filterSource(source, deadlineCheck);
+        return pendingMappingFilter == null ? filtered : pendingMappingFilter.filterSource(filtered, deadlineCheck);
     }
 
     byte[] filterSource(byte[] source, Runnable deadlineCheck) {

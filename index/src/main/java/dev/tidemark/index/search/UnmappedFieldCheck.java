@@ -31,7 +31,7 @@ import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a field pattern while a live document of {@code views} has an unmapped field that the pattern could select. */
-record UnmappedFieldCheck(List<ShardView> views, SearchDeadline deadline) {
+record UnmappedFieldCheck(List<ShardView> views, boolean hasPendingMappingFilter, SearchDeadline deadline) {
     private static final int MAX_CACHED_BYTES = 8 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final int SCAN_STEP_DOCUMENT_COUNT = 4096;
@@ -62,8 +62,7 @@ record UnmappedFieldCheck(List<ShardView> views, SearchDeadline deadline) {
         // A longer path is recorded as ANY_PATH.
         String literalPrefix = pattern.substring(0, Math.min(pattern.indexOf('*'), UnmappedPaths.MAX_PATH_LENGTH + 1));
         // The keys of a hidden object are data, so neither the status nor the reason may depend on them.
-        boolean hidesFields = !schema.getSourceIncludes().isEmpty()
-                || !schema.getSourceExcludes().isEmpty();
+        boolean hidesFields = schema.hidesFields() || hasPendingMappingFilter;
         String prefix = hidesFields ? truncateToMappedObject(schema, literalPrefix) : literalPrefix;
         for (ShardView view : views) {
             boolean indexesPaths = view.getLayout().indexingVersion() >= UnmappedPaths.MIN_INDEXING_VERSION;

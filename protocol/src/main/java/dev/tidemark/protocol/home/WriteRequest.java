@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.home;
 
+import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param coalesced whether the operations are single writes of different clients. One that would make the others wait for its
  *     analysis then gets {@link WriteResult#SEPARATE_REQUEST_REQUIRED}. A leader of release 0.2.0 ignores this.
  * @param delivery set by {@link WriteSender}; without it, the leader executes nothing and returns its timestamp
+ * @param indexCondition an operation fails unless this holds at its position. A leader of release 0.3.0 ignores it.
  */
 public record WriteRequest(
         List<WriteOperation> operations,
         boolean tickRequested,
         boolean coalesced,
-        @Nullable WriteDelivery delivery) implements Request<WriteResponse>, HomeClient.Resendable {
+        @Nullable WriteDelivery delivery,
+        @Nullable IndexCondition indexCondition)
+        implements Request<WriteResponse>, HomeClient.Resendable {
     public WriteRequest(List<WriteOperation> operations) {
         this(operations, false);
     }
@@ -25,8 +29,20 @@ public record WriteRequest(
         this(operations, tickRequested, false, null);
     }
 
+    public WriteRequest(
+            List<WriteOperation> operations,
+            boolean tickRequested,
+            boolean coalesced,
+            @Nullable WriteDelivery delivery) {
+        this(operations, tickRequested, coalesced, delivery, null);
+    }
+
+    public WriteRequest withIndexCondition(IndexCondition newCondition) {
+        return new WriteRequest(operations, tickRequested, coalesced, delivery, newCondition);
+    }
+
     public WriteRequest withDelivery(WriteDelivery newDelivery) {
-        return new WriteRequest(operations, tickRequested, coalesced, newDelivery);
+        return new WriteRequest(operations, tickRequested, coalesced, newDelivery, indexCondition);
     }
 
     @Override

@@ -48,12 +48,13 @@ final class DateHistogramAggregation extends BucketAggregation {
         String min = reader.findString("min");
         String max = reader.findString("max");
         reader.rejectUnreadKeys();
-        ToLongFunction<JsonNode> parser = bound -> shiftMillis
-                + rounding.removeOffset()
+        ToLongFunction<JsonNode> parser = bound -> LongMath.addSaturated(
+                shiftMillis,
+                rounding.removeOffset()
                         .roundDown(
                                 bound.canConvertToExactIntegral() && bound.canConvertToLong()
                                         ? bound.asLong()
-                                        : input.parseValue(bound.asString()));
+                                        : input.parseValue(bound.asString())));
         Bounds bounds = new Bounds(
                 min == null ? defaults.min() : parser.applyAsLong(json.get("min")),
                 max == null ? defaults.max() : parser.applyAsLong(json.get("max")));
@@ -74,8 +75,9 @@ final class DateHistogramAggregation extends BucketAggregation {
         long[] boundaries = rounding.listMonotonicBoundaries(start);
         ValueFilter filter = new ValueFilter(input);
         for (int i = 1; i < boundaries.length; i++) {
+            long lastMillis = boundaries[i] == Long.MAX_VALUE ? Long.MAX_VALUE : boundaries[i] - 1;
             filter.addEqualValues(
-                    boundaries[i - 1], boundaries[i] - 1, millis -> Long.compare(rounding.roundDown(millis), start));
+                    boundaries[i - 1], lastMillis, millis -> Long.compare(rounding.roundDown(millis), start));
         }
         return filter.createQuery();
     }
@@ -90,6 +92,10 @@ final class DateHistogramAggregation extends BucketAggregation {
     @Nullable
     DateRuns createRuns() {
         return children.isEmpty() && !hasHardBounds() ? new DateRuns(input, rounding) : null;
+    }
+
+    private boolean isWithinHardBounds(long key) {
+        return key >= hardBounds.min() && (key < hardBounds.max() || hardBounds.max() == Long.MAX_VALUE);
     }
 
     private boolean hasHardBounds() {
@@ -116,7 +122,7 @@ final class DateHistogramAggregation extends BucketAggregation {
                 long previousKey = Long.MIN_VALUE;
                 for (int i = 0; i < valueCount; i++) {
                     long key = cache.roundDown(reader.values[i]);
-                    if (key != previousKey && key >= hardBounds.min() && key < hardBounds.max()) {
+                    if ((i == 0 || key != previousKey) && isWithinHardBounds(key)) {
                         keys.addValue(row, key);
                     }
                     previousKey = key;
@@ -149,7 +155,7 @@ final class DateHistogramAggregation extends BucketAggregation {
         int[] ordinals = order.selectFirst(
                 merged, merged.buckets.filterByCount(merged.listOrdinals(), minDocCount), Integer.MAX_VALUE);
         long[] keys = merged.buckets.keys();
-        IntFunction<String> names = i -> input.formatValue((double) keys[ordinals[i]]);
+        IntFunction<String> names = i -> input.formatMillis(keys[ordinals[i]]);
         writeBuckets(
                 merged,
                 ordinals,
@@ -174,6 +180,9 @@ final class DateHistogramAggregation extends BucketAggregation {
         for (long key = firstKey; key <= lastKey; key = rounding.findNextStart(key)) {
             keys.add(key);
             budget.checkCapacity(keys.size());
+            if (key == Long.MAX_VALUE) {
+                break;
+            }
         }
         return keys.toArray();
     }

@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.config.Units;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -34,8 +34,11 @@ record DateRounding(
     private static final long DAY_MILLIS = 86_400_000;
     private static final long FIRST_MONDAY_MILLIS = 4 * DAY_MILLIS;
 
-    /** Keeps the arithmetic far from overflow, and the years within the range of {@link LocalDate}. */
-    private static final long MAX_MILLIS = 1L << 60;
+    /** Up to this time, no offset or interval makes the arithmetic overflow. */
+    private static final long MAX_MILLIS = Long.MAX_VALUE - (1L << 54);
+
+    /** The calendar and the rules of a zone repeat after 400 years. */
+    private static final long CALENDAR_PERIOD_MILLIS = 146_097 * DAY_MILLIS;
 
     static DateRounding parseRounding(JsonObjectReader parameters, ZoneId zone) {
         List<String> keys = Stream.of("calendar_interval", "fixed_interval", "interval")
@@ -84,22 +87,38 @@ record DateRounding(
         return text.startsWith("-") ? -millis : millis;
     }
 
-    static boolean canRound(long millis) {
+    /** Returns whether {@link #findRunEnd} accepts {@code millis}. */
+    static boolean isWithinSafeRange(long millis) {
         return millis >= -MAX_MILLIS && millis <= MAX_MILLIS;
     }
 
-    /** Returns the start of the bucket that contains {@code millis}. */
-    long roundDown(long millis) {
-        if (!canRound(millis)) {
-            throw ApiException.illegalArgument("[date_histogram] cannot round the date [" + millis + "]");
+    /** Returns a duration by which all buckets can be shifted, and whose subtraction takes {@code millis} into the safe range. */
+    private long computeShift(long millis) {
+        if (isWithinSafeRange(millis)) {
+            return 0;
         }
-        return roundInZone(millis - offsetMillis) + offsetMillis;
+        long divisor = BigInteger.valueOf(CALENDAR_PERIOD_MILLIS)
+                .gcd(BigInteger.valueOf(intervalMillis))
+                .longValue();
+        long periodCount = monthCount > 0 ? 1 : intervalMillis / divisor;
+        long maxShift = 1L << 62;
+        // Without a common period, the zone's offset may be that of another season.
+        long period = periodCount <= maxShift / CALENDAR_PERIOD_MILLIS
+                ? periodCount * CALENDAR_PERIOD_MILLIS
+                : intervalMillis;
+        return Long.signum(millis) * (maxShift - maxShift % period);
+    }
+
+    /** Returns the start of the bucket that contains {@code millis}. The lowest bucket starts at {@link Long#MIN_VALUE}. */
+    long roundDown(long millis) {
+        long shift = computeShift(millis);
+        return LongMath.addSaturated(roundInZone(millis - shift - offsetMillis) + offsetMillis, shift);
     }
 
     /** Returns true only if all times from {@code firstMillis} to {@code lastMillis} have the same bucket. */
     boolean isWithinOneBucket(long firstMillis, long lastMillis) {
 
-        return lastMillis < findRunEnd(firstMillis);
+        return isWithinSafeRange(firstMillis) && lastMillis < findRunEnd(firstMillis);
     }
 
     /** Returns the first time after {@code millis} at which a bucket starts in local time, or the clocks change. */
@@ -122,19 +141,28 @@ record DateRounding(
         return new DateRounding(monthCount, intervalMillis, originMillis, 0, rules, calendarHours);
     }
 
+    /** Returns {@link Long#MAX_VALUE} for the highest bucket. */
     long findNextStart(long start) {
-        long probe = start;
-        while (roundDown(probe) <= start) {
+        long shift = computeShift(start);
+        long probe = start - shift;
+        while (roundDown(probe) <= start - shift) {
             probe += (intervalMillis + 1) / 2;
         }
-        return roundDown(probe);
+        return LongMath.addSaturated(roundDown(probe), shift);
     }
 
     /**
      * Returns the boundaries of consecutive periods that cover the bucket at {@code start}, and within which {@link #roundDown} does not leave
-     * that bucket and return to it. That happens if the clocks go back near either end of the bucket.
+     * that bucket and return to it. That happens if the clocks go back near either end of the bucket. A period excludes its end, unless
+     * that is {@link Long#MAX_VALUE}.
      */
     long[] listMonotonicBoundaries(long start) {
+        long shift = computeShift(start);
+        if (shift != 0) {
+            return LongStream.of(listMonotonicBoundaries(start - shift))
+                    .map(boundary -> LongMath.addSaturated(boundary, shift))
+                    .toArray();
+        }
         long end = findNextStart(start);
         LongStream transitions = LongStream.of(start, end - DAY_MILLIS)
                 .mapToObj(millis -> rules.nextTransition(Instant.ofEpochMilli(millis - offsetMillis)))

@@ -43,9 +43,8 @@ final class DateRuns {
         long first = column.readValue(range.start(), 0);
         long last = column.readValue(range.end() - 1, 0);
         double runCount = Math.abs((double) last - first) / rounding.intervalMillis() + 1;
-        // A deleted document's date must cause no error.
-        if (!DateRounding.canRound(first)
-                || !DateRounding.canRound(last)
+        if (!DateRounding.isWithinSafeRange(first)
+                || !DateRounding.isWithinSafeRange(last)
                 || docCount < MIN_MEAN_RUN_LENGTH * runCount) {
             return null;
         }

@@ -1,6 +1,5 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.index.search.cache.CachedSegment;
@@ -10,13 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/** A {@code histogram} aggregation. A bucket's key is the number of intervals between the offset and its start. */
+/** A {@code histogram} aggregation. */
 final class HistogramAggregation extends BucketAggregation {
     private record Bounds(double min, double max) {}
 
     private final NumericValues input;
-    private final double interval;
-    private final double offset;
+    private final HistogramKeys bucketKeys;
     private final int minDocCount;
     private final boolean keyed;
     private final BucketOrder order;
@@ -26,11 +24,11 @@ final class HistogramAggregation extends BucketAggregation {
     HistogramAggregation(String name, JsonObjectReader parameters, NumericValues input, List<Aggregation> children) {
         super(name, children);
         this.input = input;
-        interval = parameters.getDouble("interval", 0);
+        double interval = parameters.getDouble("interval", 0);
         if (interval <= 0) {
             throw new IllegalArgumentException("[interval] of aggregation [" + name + "] must be greater than 0");
         }
-        offset = parameters.getDouble("offset", 0);
+        bucketKeys = new HistogramKeys(interval, parameters.getDouble("offset", 0));
         minDocCount = parameters.getInt("min_doc_count", 0, 0, Integer.MAX_VALUE);
         keyed = parameters.getBoolean("keyed", false);
         order = BucketOrder.parseOrder(parameters, children, false);
@@ -51,19 +49,6 @@ final class HistogramAggregation extends BucketAggregation {
         return bounds;
     }
 
-    private double countIntervals(double value) {
-        return Math.floor((value - offset) / interval);
-    }
-
-    private long computeKey(double value) {
-        double key = countIntervals(value);
-        if (!(Math.abs(key) < 0x1p62)) {
-            throw ApiException.illegalArgument(
-                    "[interval] of aggregation [" + name + "] is too small for the value " + value);
-        }
-        return (long) key;
-    }
-
     @Override
     String getTypeName() {
         return "histogram";
@@ -73,24 +58,24 @@ final class HistogramAggregation extends BucketAggregation {
     JsonNode createBucketFilter(ResultBucket bucket) {
         double start = bucket.getProperty("key").asDouble();
         return new ValueFilter(input)
-                .addEqualValues(Long.MIN_VALUE, Long.MAX_VALUE, value ->
-                        (int) Math.signum(countIntervals(input.type().decodeDouble(value)) * interval + offset - start))
+                .addEqualValues(Long.MIN_VALUE, Long.MAX_VALUE, value -> (int) Math.signum(
+                        bucketKeys.computeDistance(input.type().decodeDouble(value)) + bucketKeys.offset() - start))
                 .createQuery();
     }
 
     @Override
     KeySource createKeySource(KeySources sources) {
-        return this::openSegment;
+        return segment -> openSegment(segment, sources.context.allowsLargeHistogramKeys());
     }
 
-    private KeyReader openSegment(CachedSegment segment) throws IOException {
+    private KeyReader openSegment(CachedSegment segment, boolean allowsLargeKeys) throws IOException {
         ValueReader reader = input.openReader(segment);
         if (reader.isSingleValued() && Double.isInfinite(hardBounds.min()) && Double.isInfinite(hardBounds.max())) {
             return (docIds, count, keys) -> {
                 reader.readBlock(docIds, count, keys);
                 NumericType type = input.type();
                 for (int i = 0; i < keys.count; i++) {
-                    keys.values[i] = computeKey(type.decodeDouble(keys.values[i]));
+                    keys.values[i] = bucketKeys.computeKey(type.decodeDouble(keys.values[i]), allowsLargeKeys);
                 }
             };
         }
@@ -99,8 +84,12 @@ final class HistogramAggregation extends BucketAggregation {
                 int valueCount = reader.readDocument(docIds[row]);
                 long previousKey = Long.MIN_VALUE;
                 for (int i = 0; i < valueCount; i++) {
-                    long key = computeKey(input.type().decodeDouble(reader.values[i]));
-                    if (key != previousKey && isWithinHardBounds(key)) {
+                    double value = input.type().decodeDouble(reader.values[i]);
+                    if (!isWithinHardBounds(value)) {
+                        continue;
+                    }
+                    long key = bucketKeys.computeKey(value, allowsLargeKeys);
+                    if (key != previousKey) {
                         keys.addValue(row, key);
                     }
                     previousKey = key;
@@ -109,8 +98,10 @@ final class HistogramAggregation extends BucketAggregation {
         };
     }
 
-    private boolean isWithinHardBounds(long key) {
-        return key * interval >= hardBounds.min() && key * interval <= hardBounds.max();
+    /** As in OpenSearch, the bounds apply to a bucket's start without the offset. */
+    private boolean isWithinHardBounds(double value) {
+        double distance = bucketKeys.computeDistance(value);
+        return distance >= hardBounds.min() && distance <= hardBounds.max();
     }
 
     @Override
@@ -120,7 +111,7 @@ final class HistogramAggregation extends BucketAggregation {
         int[] ordinals = order.selectFirst(
                 merged, merged.buckets.filterByCount(merged.listOrdinals(), minDocCount), Integer.MAX_VALUE);
         double[] starts = new double[ordinals.length];
-        Arrays.setAll(starts, i -> merged.buckets.keys()[ordinals[i]] * interval + offset);
+        Arrays.setAll(starts, i -> bucketKeys.computeStart(merged.buckets.keys()[ordinals[i]]));
         writeBuckets(
                 merged,
                 ordinals,
@@ -133,8 +124,12 @@ final class HistogramAggregation extends BucketAggregation {
     }
 
     private MergedBuckets mergeWithEmptyBuckets(PartialRows partials, AggregationReducer reducer) {
-        long firstKey = Double.isFinite(extendedBounds.min()) ? computeKey(extendedBounds.min()) : Long.MAX_VALUE;
-        long lastKey = Double.isFinite(extendedBounds.max()) ? computeKey(extendedBounds.max()) : Long.MIN_VALUE;
+        long firstKey = Double.isFinite(extendedBounds.min())
+                ? bucketKeys.computeKey(extendedBounds.min(), true)
+                : Long.MAX_VALUE;
+        long lastKey = Double.isFinite(extendedBounds.max())
+                ? bucketKeys.computeKey(extendedBounds.max(), true)
+                : Long.MIN_VALUE;
         for (int node = 0; node < partials.rows().length; node++) {
             long[] keys = partials.partials().get(node).keys();
             for (int i = partials.getFirstBucket(node); i < partials.getEndBucket(node); i++) {
@@ -142,11 +137,11 @@ final class HistogramAggregation extends BucketAggregation {
                 lastKey = Math.max(lastKey, keys[i]);
             }
         }
-        long keyCount = firstKey <= lastKey ? lastKey - firstKey + 1 : 0;
+        long keyCount = firstKey <= lastKey ? LongMath.addSaturated(LongMath.addSaturated(lastKey, -firstKey), 1) : 0;
         reducer.budget.checkCapacity(keyCount);
         MergedBuckets merged = new MergedBuckets(partials, (int) keyCount, reducer);
         for (int i = 0; i < keyCount; i++) {
-            merged.assignOrdinal(firstKey + i);
+            merged.assignOrdinal(bucketKeys.normalizeKey(firstKey + i));
         }
         return merged;
     }

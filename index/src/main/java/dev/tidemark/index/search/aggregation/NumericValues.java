@@ -85,9 +85,16 @@ record NumericValues(
         return type == NumericType.DATE || type == NumericType.BOOLEAN;
     }
 
+    /** Unlike {@link #formatValue}, this is exact for a date beyond 2^53. */
+    String formatMillis(long millis) {
+        return type == NumericType.DATE
+                ? dateMath.format().formatMillis(millis, dateMath.zone())
+                : formatValue((double) millis);
+    }
+
     String formatValue(double value) {
         return switch (type) {
-            case DATE -> dateMath.format().formatMillis((long) value, dateMath.zone());
+            case DATE -> formatMillis((long) value);
             case BOOLEAN -> Boolean.toString(value != 0);
             default -> Double.toString(value);
         };

@@ -1,0 +1,66 @@
+package dev.tidemark.gateway.write;
+
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.IndexCondition;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.transport.Lane;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Sends the writes that one request derives from the pages of a search, each page under its {@link IndexCondition}. The pages must not
+ * overlap.
+ */
+final class MatchWriter {
+    private final RestRequest request;
+    private final HomeClient home;
+    private final WriteForwarder forwarder;
+    private final Duration timeout;
+    private final Executor workers;
+    private boolean homeChecksConditions;
+
+    MatchWriter(RestRequest request, HomeClient home, WriteForwarder forwarder, Duration timeout, Executor workers) {
+        this.request = request;
+        this.home = home;
+        this.forwarder = forwarder;
+        this.timeout = timeout;
+        this.workers = workers;
+    }
+
+    /**
+     * Fails unless {@code condition} holds in home's catalog. A search that leads to no write needs this, because its error or its lack of
+     * matches may be outdated too.
+     */
+    CompletableFuture<Void> checkCondition(IndexCondition condition) {
+        return home.callLeader(Lane.REQUEST, new GetCatalogRequest(), true, timeout)
+                .thenAcceptAsync(
+                        response -> {
+                            homeChecksConditions = response.catalog().supports(ClusterVersion.V0_4);
+                            condition.findViolation(response.catalog()).ifPresent(violation -> {
+                                throw violation.toException();
+                            });
+                        },
+                        workers);
+    }
+
+    /**
+     * A violation of {@code condition} is the failure of the future, or the result of each operation after it. Each of {@code operations}
+     * must have the condition's {@code indexName}, and the {@code seq_no} of its match as {@code if_seq_no}, which no document of
+     * another index has.
+     */
+    CompletableFuture<List<WriteResult>> sendPage(IndexCondition condition, List<WriteOperation> operations) {
+        CompletableFuture<Void> check = homeChecksConditions ? CompletableFuture.allOf() : checkCondition(condition);
+        // The snapshot of an abandoned request may hold what its client has written since.
+        return check.thenCompose(_ -> request.confirmConnection())
+                .thenComposeAsync(
+                        _ -> forwarder.sendRequest(new WriteRequest(operations).withIndexCondition(condition), timeout),
+                        workers);
+    }
+}
