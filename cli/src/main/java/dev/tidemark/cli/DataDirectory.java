@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
@@ -17,7 +18,7 @@ final class DataDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
     /** Covers the components of every CBOR record in the directory, including those appended to an older log file. */
-    private static final FormatVersion FORMAT_VERSION = new FormatVersion(1, 2);
+    private static final FormatVersion FORMAT_VERSION = new FormatVersion(1, Catalog.FORMAT_VERSION.current());
 
     /** The node that owns a data directory. */
     record Owner(String clusterId, String nodeName) {

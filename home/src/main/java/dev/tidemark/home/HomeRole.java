@@ -83,8 +83,8 @@ public final class HomeRole implements AutoCloseable {
                 timeline,
                 () -> findLog().flatMap(ReplicatedLog::findLeader));
         backfillService = new BackfillService(context, store);
-        verifyService = new HomeVerifyService(
-                context.endpoint(), store, context.settings(), context.membership(), leaderService::awaitCurrentStore);
+        verifyService =
+                new HomeVerifyService(context.endpoint(), store, context.settings(), leaderService::awaitCurrentStore);
         stateMachine = new HomeStateMachine(context, store, channel, timeline, new TermForwarder());
         context.endpoint().onRequest(ReadinessProbe.class, context.loop(), (_, _) -> {
             boolean recovered = store.isUsable()
@@ -186,7 +186,8 @@ public final class HomeRole implements AutoCloseable {
                             context.metrics(),
                             deferredCheckWorkers,
                             () -> LostHistoryGuard.computeUnusedSeqNo(Instant.now()),
-                            stateMachine.mayHaveLostHistory(term)),
+                            stateMachine.mayHaveLostHistory(term),
+                            context.membership().getVersions()),
                     applied);
         }
 

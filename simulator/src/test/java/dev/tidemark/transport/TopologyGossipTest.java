@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.NodeSpec;
@@ -110,32 +111,15 @@ class TopologyGossipTest {
     }
 
     @Test
-    void logNodesKnowTheFeatureVersionOfANodeThatIsDownSinceBeforeTheirStart() {
-        Topology topology = new Topology(
-                "us",
-                Stream.of("a", "b", "c")
-                        .map(name -> new NodeSpec(
-                                name,
-                                "us",
-                                List.of(name.equals("b") ? Role.INDEX : Role.LOG),
-                                "localhost",
-                                0,
-                                0,
-                                0,
-                                Map.of()))
-                        .toList());
-        assertThat(startNode("a", topology, disk).hasFeatureVersion(Role.INDEX, 1))
-                .isFalse();
-        startNode("b", topology, new SimulatedDisk());
-        simulation.runFor(Duration.ofSeconds(3));
+    void keepsTheRequiredClusterVersionThroughARestart() {
+        startNode("a", CONFIGURED, disk).getVersions().raiseRequiredVersion(ClusterVersion.V0_4);
+        simulation.runFor(Duration.ofMillis(10));
         network.getProcess("a").kill();
-        network.getProcess("b").kill();
 
-        assertThat(startNode("a", topology, disk).hasFeatureVersion(Role.INDEX, 1))
-                .isTrue();
-        Membership added = startNode("c", topology, new SimulatedDisk());
-        simulation.runFor(Duration.ofSeconds(3));
-        assertThat(added.hasFeatureVersion(Role.INDEX, 1)).isTrue();
+        assertThat(TopologyGossip.loadMembership(disk, CONFIGURED, "a")
+                        .getVersions()
+                        .getRequiredVersion())
+                .isEqualTo(ClusterVersion.V0_4);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.transport;
 
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.catalog.Membership.Snapshot;
 import dev.tidemark.core.config.NodeSpec;
@@ -29,10 +30,12 @@ import org.slf4j.LoggerFactory;
 public final class TopologyGossip {
     private static final Logger LOG = LoggerFactory.getLogger(TopologyGossip.class);
     private static final int FORMAT_VERSION = 1;
+    private static final int BUILD_NUMBER = ClusterVersion.LATEST.getNumber();
     private static final int NEIGHBOR_DISTANCE = 3;
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    /** {@code featureVersion} is the sender's build number. A leader of release 0.3.0 takes a node that sends none for 0.2.0. */
     record TopologyRequest(long knownSeqNo, int featureVersion) implements Request<TopologyResponse> {
         @Override
         public Class<TopologyResponse> getResponseType() {
@@ -40,18 +43,15 @@ public final class TopologyGossip {
         }
     }
 
-    /** {@code snapshot} is present if it is newer than the requester's, and {@code knownFeatureVersions} between log nodes. */
-    record TopologyResponse(
-            long knownSeqNo,
-            @Nullable Snapshot snapshot,
-            int featureVersion,
-            @Nullable Map<String, Integer> knownFeatureVersions) {}
+    /** {@code snapshot} is present if it is newer than the requester's. */
+    record TopologyResponse(long knownSeqNo, @Nullable Snapshot snapshot, int featureVersion) {}
 
     record TopologyUpdate(Snapshot snapshot) implements Message {}
 
     private final RoleContext context;
     private final Membership membership;
     private final StateFile<Snapshot> file;
+    private final RequiredVersionStore versionStore;
     private final Set<String> reachedPeers = ConcurrentHashMap.newKeySet();
     private Snapshot storedSnapshot;
     private int peerIndex;
@@ -59,7 +59,7 @@ public final class TopologyGossip {
     private TopologyGossip(RoleContext context, Disk disk) {
         this.context = context;
         membership = context.membership();
-        membership.observeFeatureVersion(context.node().name(), Membership.FEATURE_VERSION);
+        versionStore = new RequiredVersionStore(disk, membership.getVersions());
         file = createFile(disk);
         storedSnapshot = membership.getSnapshot();
         peerIndex = context.node().name().hashCode();
@@ -72,6 +72,7 @@ public final class TopologyGossip {
      */
     public static Membership loadMembership(Disk disk, Topology configuredTopology, String node) {
         Membership membership = new Membership(configuredTopology, node);
+        new RequiredVersionStore(disk, membership.getVersions()).loadVersion();
         try {
             createFile(disk).readValue().ifPresent(membership::offerSnapshot);
         } catch (StateFile.CorruptFileException | UnreadableFileException e) {
@@ -102,15 +103,10 @@ public final class TopologyGossip {
     public static void start(RoleContext context, Disk disk) {
         TopologyGossip gossip = new TopologyGossip(context, disk);
         context.endpoint().onRequest(TopologyRequest.class, context.loop(), (sender, request) -> {
-            context.membership().observeFeatureVersion(sender.node(), request.featureVersion());
+            context.membership().getVersions().observeBuildNumber(sender.node(), request.featureVersion());
             Snapshot own = context.membership().getSnapshot();
-            return CompletableFuture.completedFuture(new TopologyResponse(
-                    own.seqNo(),
-                    own.seqNo() > request.knownSeqNo() ? own : null,
-                    Membership.FEATURE_VERSION,
-                    sender.role() == Role.LOG && context.node().hasRole(Role.LOG)
-                            ? context.membership().getFeatureVersions()
-                            : null));
+            return CompletableFuture.completedFuture(
+                    new TopologyResponse(own.seqNo(), own.seqNo() > request.knownSeqNo() ? own : null, BUILD_NUMBER));
         });
         context.endpoint()
                 .onMessage(
@@ -119,10 +115,9 @@ public final class TopologyGossip {
                         (_, update) -> context.membership().offerSnapshot(update.snapshot()));
         context.loop().execute(() -> gossip.listPeers().forEach(gossip::exchangeTopology));
         context.loop().schedulePeriodically(INTERVAL, gossip::runRound);
-        if (context.node().hasRole(Role.LOG)) {
-            context.loop()
-                    .schedulePeriodically(INTERVAL, new FeatureVersionStore(disk, context.membership())::storeVersions);
-        }
+        gossip.membership
+                .getVersions()
+                .setRaiseListener(() -> context.loop().execute(gossip.versionStore::storeVersion));
     }
 
     public static Role getGossipRole(NodeSpec node) {
@@ -134,9 +129,10 @@ public final class TopologyGossip {
     }
 
     private void runRound() {
+        versionStore.storeVersion();
         storeSnapshot();
         List<NodeSpec> peers = listPeers();
-        // A leader must soon know the feature version of every node.
+        // A leader must soon know the build of every node.
         peers.stream()
                 .filter(peer -> peer.hasRole(Role.LOG) && !reachedPeers.contains(peer.name()))
                 .forEach(this::exchangeTopology);
@@ -186,15 +182,14 @@ public final class TopologyGossip {
         Address address = new Address(peer.name(), getGossipRole(peer));
         Snapshot own = membership.getSnapshot();
         var _ = context.endpoint()
-                .call(address, Lane.CONTROL, new TopologyRequest(own.seqNo(), Membership.FEATURE_VERSION), TIMEOUT)
+                .call(address, Lane.CONTROL, new TopologyRequest(own.seqNo(), BUILD_NUMBER), TIMEOUT)
                 .whenComplete((response, failure) -> {
                     if (failure != null) {
                         reachedPeers.remove(peer.name());
                         return;
                     }
                     reachedPeers.add(peer.name());
-                    membership.observeFeatureVersion(peer.name(), response.featureVersion());
-                    Optional.ofNullable(response.knownFeatureVersions()).ifPresent(membership::offerFeatureVersions);
+                    membership.getVersions().observeBuildNumber(peer.name(), response.featureVersion());
                     if (response.snapshot() != null) {
                         membership.offerSnapshot(response.snapshot());
                     } else if (response.knownSeqNo() < own.seqNo()) {

@@ -25,11 +25,8 @@ public record Catalog(
         Settings settings,
         ClusterVersion clusterVersion,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WriteHold writeHold) {
-    /** The version of the files that hold a catalog: the document store, the channel's segments and the register. */
-    public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, 3);
-
-    /** The highest indexing version that release 0.2.0 has. */
-    public static final int MIXED_INDEXING_VERSION = 2;
+    /** The version of the files that hold a catalog: the document store, Raft entries, the channel's segments and the register. */
+    public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, ClusterVersion.LATEST.getFormatVersion());
 
     public Catalog {
         // Catalogs of release 0.3.0 and earlier lack the component.
@@ -78,12 +75,6 @@ public record Catalog(
 
     public Catalog withClusterVersion(ClusterVersion newClusterVersion) {
         return new Catalog(seqNo, history, topology, indexes, settings, newClusterVersion, writeHold);
-    }
-
-    public boolean exceedsMixedIndexingVersion() {
-        return indexes.stream()
-                .flatMap(index -> index.generations().stream())
-                .anyMatch(generation -> generation.layout().indexingVersion() > MIXED_INDEXING_VERSION);
     }
 
     public Catalog withoutIndexes() {

@@ -1,5 +1,7 @@
 package dev.tidemark.core.catalog;
 
+import java.util.Arrays;
+
 /**
  * The formats and behaviour that every member has, in ascending order. The catalog holds the committed version, which the leader raises
  * and never lowers. Whatever an earlier build would misread or drop is used only if {@link Catalog#supports} its version.
@@ -28,6 +30,20 @@ public enum ClusterVersion {
     /** Returns the name that operators see. */
     public String getLabel() {
         return label;
+    }
+
+    /** Returns the format version of a stored catalog of this version, which every earlier build refuses. */
+    public int getFormatVersion() {
+        return number + 2;
+    }
+
+    /** Returns the label for a build that announces {@code buildNumber}. Release 0.2.0 announces 0. */
+    public static String formatNumber(int buildNumber) {
+        return Arrays.stream(values())
+                .filter(version -> version.number == buildNumber)
+                .map(ClusterVersion::getLabel)
+                .findFirst()
+                .orElse(buildNumber > LATEST.number ? "after " + LATEST.label : "0.2");
     }
 
     public boolean isAtLeast(ClusterVersion other) {

@@ -1,26 +1,15 @@
 package dev.tidemark.core.catalog;
 
-import dev.tidemark.core.config.NodeState;
-import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The newest topology that a node has seen: its configuration's, until it learns that of a catalog. Thread-safe. */
 public final class Membership {
-    /** What this build announces. Release 0.2.0 announces none; from 1, a replica skips only the field that {@code dynamic: strict} forbids. */
-    public static final int FEATURE_VERSION = 1;
-
     /** The topology of the catalog at {@code seqNo} of {@code history}; at 0, that of a configuration file. */
     public record Snapshot(long seqNo, History history, Topology topology) {}
 
-    private final Map<String, Integer> featureVersionsByNode = new ConcurrentHashMap<>();
-    /** Announced to an earlier process or to another log node. They count for a node that this process has not reached. */
-    private final Map<String, Integer> indirectVersionsByNode = new ConcurrentHashMap<>();
-
+    private final MemberVersions versions = new MemberVersions();
     private final Predicate<Topology> acceptable;
     private volatile Snapshot snapshot;
     /** That of {@code snapshot}, with the log nodes of a restored home if one is known. */
@@ -34,7 +23,6 @@ public final class Membership {
      */
     private boolean awaitsLeaderAfterRestore;
 
-    private volatile boolean needsFeatureVersion;
     private Consumer<Catalog> catalogListener = _ -> {};
     private long observedSeqNo;
 
@@ -48,6 +36,7 @@ public final class Membership {
      */
     public Membership(Topology configuredTopology, String localNode) {
         this(configuredTopology, topology -> topology.findNode(localNode).isPresent());
+        versions.observeBuildNumber(localNode, ClusterVersion.LATEST.getNumber());
     }
 
     private Membership(Topology configuredTopology, Predicate<Topology> acceptable) {
@@ -64,37 +53,8 @@ public final class Membership {
         return snapshot;
     }
 
-    public void observeFeatureVersion(String node, int version) {
-        featureVersionsByNode.put(node, version);
-    }
-
-    public void offerFeatureVersions(Map<String, Integer> versionsByNode) {
-        versionsByNode.forEach((node, version) -> indirectVersionsByNode.merge(node, version, Math::max));
-    }
-
-    /** Returns the known feature version of each current node, by name. */
-    public Map<String, Integer> getFeatureVersions() {
-        Map<String, Integer> versionsByNode = new TreeMap<>();
-        getTopology().nodes().forEach(node -> versionsByNode.put(node.name(), getFeatureVersion(node.name())));
-        return versionsByNode;
-    }
-
-    private int getFeatureVersion(String node) {
-        return featureVersionsByNode.getOrDefault(node, indirectVersionsByNode.getOrDefault(node, 0));
-    }
-
-    /** Returns whether every node with {@code role} that is not drained has announced at least {@code version}. */
-    public boolean hasFeatureVersion(Role role, int version) {
-        Topology current = getTopology();
-        return current.nodes().stream()
-                .filter(node -> node.hasRole(role) && current.getState(node.name()) != NodeState.DRAINED)
-                .allMatch(node -> getFeatureVersion(node.name()) >= version);
-    }
-
-    /** Returns whether {@code node} must announce a feature version, because release 0.2.0 would index a generation by other rules. */
-    public boolean requiresFeatureVersion(String node) {
-        Topology current = getTopology();
-        return needsFeatureVersion && current.findNode(node).isPresent() && current.getState(node) != NodeState.DRAINED;
+    public MemberVersions getVersions() {
+        return versions;
     }
 
     /** Passes each newer catalog that a local role uses to {@code listener}, which must not block. */
@@ -118,12 +78,10 @@ public final class Membership {
     }
 
     private void acceptCatalog(Catalog catalog, boolean replacesOtherHistory) {
+        versions.raiseRequiredVersion(catalog.clusterVersion());
         Snapshot observed = new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());
         if (observed.seqNo() > observedSeqNo || conflictsWith(observed)) {
             observedSeqNo = observed.seqNo();
-            if (catalog.exceedsMixedIndexingVersion()) {
-                needsFeatureVersion = true;
-            }
             catalogListener.accept(catalog);
         }
         boolean otherHistory = awaitsLeaderAfterRestore || conflictsWith(observed);

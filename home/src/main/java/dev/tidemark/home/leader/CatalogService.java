@@ -3,9 +3,12 @@ package dev.tidemark.home.leader;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.MemberVersions;
+import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
@@ -43,7 +46,6 @@ final class CatalogService {
     private final Predicate<String> regionReachable;
     private final Map<String, Integer> replicaCountsByRegion;
     private int pendingChangeCount;
-    private boolean clusterUpgraded;
 
     CatalogService(LeaderTerm term, Proposer proposer, Predicate<String> regionReachable) {
         this.term = term;
@@ -52,26 +54,27 @@ final class CatalogService {
         replicaCountsByRegion = term.settings().get(HomeSettings.REPLICAS_BY_REGION);
     }
 
-    void setClusterUpgraded(boolean clusterUpgraded) {
-        this.clusterUpgraded = clusterUpgraded;
-    }
-
-    /** Returns a parser that any thread may call. */
-    private Function<ObjectNode, Layout> createLayoutParser(@Nullable Layout previous) {
+    /** Proposes the result of {@link MemberVersions#selectVersion} if it is higher than the current version. */
+    void maybeRaiseClusterVersion(boolean awaitsUnknownBuilds) {
         Catalog catalog = proposer.getCatalog();
-        boolean upgraded = clusterUpgraded;
-        return body -> IndexDefinitions.parseLayout(body, previous, term.settings(), catalog, upgraded);
+        ClusterVersion version = term.memberVersions().selectVersion(catalog, awaitsUnknownBuilds);
+        if (!catalog.supports(version) && !proposer.isStopped()) {
+            var _ = proposer.proposeCatalog(
+                    catalog.withSeqNo(proposer.getNextSeqNo()).withClusterVersion(version), null);
+        }
     }
 
     CompletableFuture<Function<CatalogEditor, Catalog>> prepareCreation(CreateIndexRequest request) {
         String name = request.indexName();
         // A feed that creates its index at each start tolerates only this error, whatever its definition.
         createEditor().checkNewIndexName(name);
-        Function<ObjectNode, Layout> layoutParser = createLayoutParser(null);
+        // A cluster without data does not await a member that has never connected, so its first write has the latest
+        // formats.
+        maybeRaiseClusterVersion(!proposer.getCatalog().indexes().isEmpty());
         return parseOnWorker(() -> {
             ObjectNode body = IndexDefinitions.parseBody(request.body());
             List<UpdateAliasesRequest.Action> aliases = UpdateAliasesRequest.extractAliases(name, body);
-            Layout layout = layoutParser.apply(body);
+            Layout layout = Layouts.parseLayout(body, null, term.settings());
             return editor ->
                     checkSize(AliasEditor.applyActions(editor.createIndex(name, layout), editor.seqNo(), aliases));
         });
@@ -81,11 +84,10 @@ final class CatalogService {
         String name = request.indexName();
         IndexMetadata index = proposer.getCatalog().getIndex(name);
         Layout previous = index.getTargetGeneration().layout();
-        Function<ObjectNode, Layout> layoutParser = createLayoutParser(previous);
         return parseOnWorker(() -> {
             ObjectNode body = IndexDefinitions.parseRebuildBody(request.body(), index);
             RebuildOptions options = RebuildOptions.extractOptions(body);
-            Layout layout = layoutParser.apply(body);
+            Layout layout = Layouts.parseLayout(body, previous, term.settings());
             options.checkFieldChanges(previous, layout);
             return editor -> {
                 Generation target = editor.catalog().getIndex(name).getTargetGeneration();

@@ -3,10 +3,8 @@ package dev.tidemark.home.leader;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.RelayAdmission;
-import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.catalog.CatalogEditor;
-import dev.tidemark.home.catalog.IndexDefinitions;
 import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.sequencer.LeaderTerm;
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes the leader's requests to the current term, and declines them between terms. Thread-safe. */
 public final class LeaderService {
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration FEATURE_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration TERM_POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(5);
 
     private final RoleContext context;
@@ -84,11 +82,14 @@ public final class LeaderService {
             reporter.publishSnapshot(
                     current == null ? ClusterReporter.Snapshot.createEmpty(false) : current.createSnapshot());
         });
-        loop.schedulePeriodically(FEATURE_POLL_INTERVAL, () -> {
+        loop.schedulePeriodically(TERM_POLL_INTERVAL, () -> {
             if (lastTerm != null && lastTerm.log().hasTermEnded(lastTerm.term())) {
                 stopLeader();
             }
-            updateFeatures();
+            Leader current = leader;
+            if (current != null) {
+                current.getCatalogService().maybeRaiseClusterVersion(true);
+            }
         });
         registerMembershipHandlers();
         registerGauge("tidemark.home.leader", _ -> 1);
@@ -107,16 +108,7 @@ public final class LeaderService {
             next.getFlowControl().expectReports(applied.catalog().topology().listRegions());
             leader = next;
             lastTerm = term;
-            updateFeatures();
         });
-    }
-
-    private void updateFeatures() {
-        Leader current = leader;
-        if (current != null) {
-            current.getSequencer().setRelaxesStrict(context.membership().hasFeatureVersion(Role.INDEX, 1));
-            current.getCatalogService().setClusterUpgraded(IndexDefinitions.isClusterUpgraded(context.membership()));
-        }
     }
 
     public void endTerm() {

@@ -1,5 +1,6 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.consensus.ReplicatedLog;
@@ -31,7 +32,8 @@ public record LeaderTerm(
         MeterRegistry metrics,
         Executor deferredCheckWorkers,
         LongSupplier clockSeqNo,
-        boolean mayHaveLostHistory) {
+        boolean mayHaveLostHistory,
+        MemberVersions memberVersions) {
     /** For a term whose {@code workers} also run the deferred checks. */
     public LeaderTerm(
             ReplicatedLog log,
@@ -57,7 +59,8 @@ public record LeaderTerm(
                 metrics,
                 workers,
                 () -> 0,
-                false);
+                false,
+                new MemberVersions());
     }
 
     Timer createStageTimer(String stage) {

@@ -1,6 +1,7 @@
 package dev.tidemark.home.sequencer;
 
-import dev.tidemark.core.FormatVersion;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.store.SourceDelta;
@@ -24,13 +25,17 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
  */
 public record LogEntry(
         long epochId, int cost, Batch batch, Map<Long, SourceDelta> deltasBySeqNo, List<WriteReceipt> receipts) {
-    private static final FormatVersion FORMAT_VERSION = new FormatVersion(2, 3);
+
     private static final int FIRST_VERSION_WITH_RECEIPTS = 3;
 
     public byte[] encodeEntry() {
         Tick tick = batch.tick() == null ? Tick.ZERO : batch.tick();
         ByteBuffersDataOutput header = new ByteBuffersDataOutput();
-        header.writeByte((byte) FORMAT_VERSION.current());
+        // Raft's connections ignore the cluster version. An earlier build halts at the catalog that raises it, and so
+        // applies no later entry.
+        ClusterVersion clusterVersion =
+                batch.findCatalog().map(Catalog::clusterVersion).orElse(ClusterVersion.V0_3);
+        header.writeByte((byte) clusterVersion.getFormatVersion());
         header.writeLong(epochId);
         header.writeInt(cost);
         header.writeLong(batch.firstSeqNo());
@@ -59,7 +64,7 @@ public record LogEntry(
     public static LogEntry decodeEntry(byte[] encoded) {
         ByteArrayDataInput input = new ByteArrayDataInput(encoded);
         byte version = input.readByte();
-        FORMAT_VERSION.checkReadable(version, "Raft entry");
+        Catalog.FORMAT_VERSION.checkReadable(version, "Raft entry");
         long epochId = input.readLong();
         int cost = input.readInt();
         long firstSeqNo = input.readLong();

@@ -129,7 +129,11 @@ public final class Proposer {
         if (catalog.history().endsWithRestore(applied.seqNo())) {
             nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
         }
-        epochCommitted = proposeCatalog(catalog.withSeqNo(nextSeqNo).withHistory(history), null);
+        epochCommitted = proposeCatalog(
+                catalog.withSeqNo(nextSeqNo)
+                        .withHistory(history)
+                        .withClusterVersion(term.memberVersions().selectVersion(catalog, true)),
+                null);
     }
 
     /** Returns the newest proposed catalog, which may not be committed yet. */

@@ -95,7 +95,6 @@ public final class Sequencer {
     private volatile long pendingBytes;
     private long sliceBytes;
     private boolean paused;
-    private boolean relaxesStrict;
 
     /** The {@code store} must show every record of an earlier term. */
     public Sequencer(LeaderTerm term, Proposer proposer, DocumentReader store, FlowControl flowControl) {
@@ -111,7 +110,7 @@ public final class Sequencer {
                 .toError());
         queue = new RequestQueue(queueTimeout.toNanos(), item -> completeItem(item, timeoutResult));
         preparer = new WritePreparer(store, recentWrites);
-        schema = new WriteSchema(proposer.getCatalog(), term.settings(), relaxesStrict);
+        schema = new WriteSchema(proposer.getCatalog(), term.settings());
     }
 
     /**
@@ -155,14 +154,6 @@ public final class Sequencer {
                 > queueTimeout.toMillis() * MAX_FIRST_QUANTUM_WAIT_RATIO) {
             throw ApiException.rejected("flow control admits " + Math.round(rateLimit) + " writes per second, and "
                     + queue.getRoundOperationCount() + " writes are ahead of this request; retry with backoff");
-        }
-    }
-
-    /** Sets the parameter of {@link WriteSchema}, which is false at first. */
-    public void setRelaxesStrict(boolean relaxed) {
-        if (relaxesStrict != relaxed) {
-            relaxesStrict = relaxed;
-            schema = new WriteSchema(proposer.getCatalog(), term.settings(), relaxesStrict);
         }
     }
 
@@ -222,7 +213,7 @@ public final class Sequencer {
 
     private WriteSchema refreshSchema() {
         if (schema.getCatalogSeqNo() != proposer.getCatalog().seqNo()) {
-            schema = new WriteSchema(proposer.getCatalog(), term.settings(), relaxesStrict);
+            schema = new WriteSchema(proposer.getCatalog(), term.settings());
         }
         return schema;
     }

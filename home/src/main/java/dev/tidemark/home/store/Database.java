@@ -230,7 +230,8 @@ final class Database implements AutoCloseable {
                 receiptRows.addChanges(batch, receipts);
             }
             Progress progress = new Progress(
-                    Catalog.FORMAT_VERSION.current(),
+                    // Until the raise, a log node of the previous release must read a checkpoint of this store.
+                    state.catalog().clusterVersion().getFormatVersion(),
                     state.position(),
                     state.seqNo(),
                     state.tick(),

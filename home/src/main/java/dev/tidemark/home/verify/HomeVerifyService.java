@@ -2,7 +2,6 @@ package dev.tidemark.home.verify;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
@@ -35,10 +34,9 @@ public final class HomeVerifyService implements AutoCloseable {
             Endpoint endpoint,
             DocumentStore store,
             Settings settings,
-            Membership membership,
             Supplier<CompletableFuture<@Nullable Void>> readBarrier) {
         this.store = store;
-        RebuildDryRun dryRun = new RebuildDryRun(store, settings, membership);
+        RebuildDryRun dryRun = new RebuildDryRun(store, settings);
         endpoint.onRequest(
                 DryRunRequest.class,
                 Runnable::run,

@@ -4,9 +4,9 @@ import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.home.catalog.IndexDefinitions;
@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reports what a rebuild would change and which stored documents it would reject, without starting it. */
-record RebuildDryRun(DocumentStore store, Settings settings, Membership membership) {
+record RebuildDryRun(DocumentStore store, Settings settings) {
     private static final int MAX_SCAN_BYTES = 2 << 20;
 
     /** A slower page ends early, because all dry runs and verifications share one thread. */
@@ -34,8 +34,7 @@ record RebuildDryRun(DocumentStore store, Settings settings, Membership membersh
         Layout previous = index.getTargetGeneration().layout();
         ObjectNode body = IndexDefinitions.parseRebuildBody(request.body(), index);
         RebuildOptions.extractOptions(body);
-        Layout layout = IndexDefinitions.parseLayout(
-                body, previous, settings, store.getState().catalog(), IndexDefinitions.isClusterUpgraded(membership));
+        Layout layout = Layouts.parseLayout(body, previous, settings);
         Schema schema = Schema.of(layout);
         HashRange range = new HashRange(request.startHash(), HashRange.HASH_COUNT);
         RangeScan scan = store.scanRange(

@@ -35,14 +35,14 @@ final class IndexRules {
     private final int maxNestingDepth;
     private final boolean hidesFields;
 
-    IndexRules(IndexMetadata index, Settings settings, boolean relaxesStrict) {
+    IndexRules(IndexMetadata index, Settings settings) {
         indexId = index.id();
         // A rebuild that no region has switched to may still be aborted, so its setting does not apply yet.
         deletedIdPolicy = DeletedIdPolicy.of(index.getNewestActiveGeneration().layout());
         rules = index.generations().stream()
                 .map(generation -> new SchemaRule(
                         Schema.of(generation.layout()),
-                        !(relaxesStrict && StrictWaiver.isStrictWaived(index, generation))))
+                        !StrictWaiver.isStrictWaived(index, generation)))
                 .distinct()
                 .toList();
         rootPath = MappedPath.createRoot(rules.stream().map(SchemaRule::schema).toList());

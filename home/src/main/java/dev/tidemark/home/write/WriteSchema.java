@@ -15,13 +15,12 @@ public final class WriteSchema {
     private final Catalog catalog;
     private final Settings settings;
     private final int maxIdBytes;
-    private final boolean relaxesStrict;
+
     private final Map<String, IndexRules> rulesByIndexName = new ConcurrentHashMap<>();
     private final Map<IndexCondition, Optional<ApiError>> violationsByCondition = new ConcurrentHashMap<>();
 
-    /** With {@code relaxesStrict}, every replica must index the mapped fields of a document that violates {@code dynamic: strict}. */
-    public WriteSchema(Catalog catalog, Settings settings, boolean relaxesStrict) {
-        this.relaxesStrict = relaxesStrict;
+    public WriteSchema(Catalog catalog, Settings settings) {
+
         this.catalog = catalog;
         this.settings = settings;
         maxIdBytes = settings.get(CoreSettings.MAX_ID_BYTES);
@@ -54,6 +53,6 @@ public final class WriteSchema {
         return rules != null
                 ? rules
                 : rulesByIndexName.computeIfAbsent(
-                        indexName, _ -> new IndexRules(catalog.getIndex(indexName), settings, relaxesStrict));
+                        indexName, _ -> new IndexRules(catalog.getIndex(indexName), settings));
     }
 }

@@ -32,7 +32,6 @@ import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.transport.Request;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -328,51 +327,20 @@ class RebuildTest {
         assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 3, "eu", 3));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void acceptsANewFieldOfAStrictMappingOnceARegionServesIt(boolean upgradesFirst) {
+    @Test
+    void acceptsANewFieldOfAStrictMappingOnceARegionServesIt() {
         beginRebuild("{'confirm_field_changes':['price'],'mappings':{'dynamic':'strict'}}");
         List.of("us", "eu").forEach(this::reportReady);
         beginRebuild("{'mappings':{'dynamic':'strict','properties':{'color':{'type':'keyword'}}}}");
         WriteOperation write = Writes.createIndexWrite("a", "{'color':'red'}");
-        home.announceFeatureVersion("us");
-        if (upgradesFirst) {
-            home.announceFeatureVersion("eu");
-        } else {
-            reportReady("us");
-        }
         assertThat(home.write(write).getFirst().getHttpStatus()).isEqualTo(400);
 
-        home.announceFeatureVersion("eu");
         reportReady("us");
 
         assertThat(home.write(write, Writes.createIndexWrite("b", "{'other':1}")))
                 .extracting(WriteResult::getHttpStatus)
                 .containsExactly(201, 400);
         assertFailure(new RollBackRebuildRequest(INDEX_NAME), 409);
-    }
-
-    @Test
-    void usesIndexingVersion3OnceEveryNodeHasAnnouncedItsFeatureVersion() {
-        String prefixedFormat =
-                "{'confirm_field_changes':['price'],'mappings':{'properties':{'year':{'type':'date','format':'8yyyy'}}}}";
-        home.announceFeatureVersion("us");
-        assertFailure(
-                new BeginRebuildRequest(
-                        INDEX_NAME, prefixedFormat.replace('\'', '"').getBytes(StandardCharsets.UTF_8), 0),
-                503);
-        beginRebuild("{}");
-        assertThat(getIndex().getTargetGeneration().layout().indexingVersion()).isEqualTo(2);
-        List.of("us", "eu").forEach(this::reportReady);
-
-        home.announceFeatureVersions(1);
-        beginRebuild(prefixedFormat);
-        assertThat(getIndex().getTargetGeneration().layout().indexingVersion()).isEqualTo(3);
-        List.of("us", "eu").forEach(this::reportReady);
-
-        home.announceFeatureVersions(0);
-        beginRebuild("{}");
-        assertThat(getIndex().getTargetGeneration().layout().indexingVersion()).isEqualTo(3);
     }
 
     @Test
@@ -567,7 +535,6 @@ class RebuildTest {
 
     @Test
     void acceptsANewHiddenFieldOfAStrictMappingOnlyOnceEveryRegionHidesIt() {
-        home.announceFeatureVersions(1);
         beginRebuild("{'confirm_field_changes':['price'],'mappings':{'dynamic':'strict'}}");
         List.of("us", "eu").forEach(this::reportReady);
         beginRebuild(

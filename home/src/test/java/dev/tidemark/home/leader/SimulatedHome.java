@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.ClusterVersion;
-import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Batch;
@@ -117,13 +117,16 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         this(seed, settings, ClusterVersion.LATEST);
     }
 
-    SimulatedHome(long seed, Map<String, String> settings, ClusterVersion clusterVersion) {
-        applied = new AppliedState(
-                applied.position(), 0, applied.tick(), applied.catalog().withClusterVersion(clusterVersion));
+    /** Every node has announced a build of {@code buildVersion}, or none if that is null. */
+    SimulatedHome(long seed, Map<String, String> settings, @Nullable ClusterVersion buildVersion) {
         simulation = new Simulation(seed);
         SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
         context = network.startRole("us-1", Role.LOG, new Settings(settings));
         clientContext = network.startRole("us-2", Role.GATEWAY, Settings.DEFAULTS);
+        if (buildVersion != null) {
+            TOPOLOGY.nodes()
+                    .forEach(node -> getMemberVersions().observeBuildNumber(node.name(), buildVersion.getNumber()));
+        }
         timeline = new CommitTimeline(context.loop().getNanoTime());
         service = new LeaderService(context, context.loop(), this, timeline, this::findLeader);
         startTerm();
@@ -183,7 +186,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         context.metrics(),
                         task -> runLater(1, () -> simulation.schedule(deferredCheckDelay.toNanos(), task)),
                         () -> unusedSeqNo,
-                        true),
+                        true,
+                        getMemberVersions()),
                 applied);
     }
 
@@ -234,15 +238,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         return call(new WriteRequest(List.of(operations))).results();
     }
 
-    void announceFeatureVersion(String region) {
-        TOPOLOGY.listNodes(region, Role.INDEX)
-                .forEach(node -> context.membership().observeFeatureVersion(node, Membership.FEATURE_VERSION));
-        simulation.runFor(Duration.ofMillis(300));
-    }
-
-    void announceFeatureVersions(int version) {
-        TOPOLOGY.nodes().forEach(node -> context.membership().observeFeatureVersion(node.name(), version));
-        simulation.runFor(Duration.ofMillis(300));
+    MemberVersions getMemberVersions() {
+        return context.membership().getVersions();
     }
 
     int getUncommittedEntryCount() {

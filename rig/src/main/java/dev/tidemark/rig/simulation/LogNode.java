@@ -143,7 +143,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
                         context.metrics(),
                         workers,
                         this::getClockSeqNo,
-                        !appliedLiveWrite),
+                        !appliedLiveWrite, context.membership().getVersions()),
                 getApplied());
     }
 

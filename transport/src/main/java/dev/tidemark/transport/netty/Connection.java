@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -72,6 +73,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     private final Runnable drainRequester = this::requestDrain;
     private volatile @Nullable Channel channel;
     private volatile boolean closed;
+
+    /** Set with {@code channel}, and confined to its thread. */
+    private @Nullable VersionGate versionGate;
+
     private long paddingFrameCount;
 
     Connection(String peerName, Lane lane, Limits limits, Listener listener, Counter sentBytes) {
@@ -131,7 +136,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     }
 
     /** Starts to read and write frames. Call it on the channel's thread, after the handshake. */
-    void attachChannel(Channel establishedChannel) {
+    void attachChannel(Channel establishedChannel, VersionGate gate) {
+        versionGate = gate;
         establishedChannel.pipeline().get(FrameDecoder.class).setMaxBodyBytes(limits.maxBodyBytes());
         establishedChannel.pipeline().addLast(this);
         channel = establishedChannel;
@@ -242,11 +248,16 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
         long backlog = Math.min(unsentBytes.get(), WRITE_BATCH_BYTES);
         ByteBuf buffer = target.alloc().ioBuffer((int)
                 Math.max(backlog, first == null ? 0 : first.frame().estimateSize()));
+        VersionGate gate = Objects.requireNonNull(versionGate);
         long batchSize = 0;
         try {
             for (QueuedFrame queued = queue.poll(); queued != null; ) {
                 batchSize += queued.frame().estimateSize();
-                if (queued.observer().tryStartWrite(this)) {
+                if (!gate.prepareWrite(buffer)) {
+                    queued.observer()
+                            .onDiscarded(gate.findRefusal().orElse("no connection to node [" + peerName + "]"));
+                    target.close();
+                } else if (queued.observer().tryStartWrite(this)) {
                     queued.frame().writeTo(buffer);
                 }
                 queued = batchSize < WRITE_BATCH_BYTES ? queue.poll() : null;
@@ -264,7 +275,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-        listener.onFrame(this, frame);
+        VersionGate gate = Objects.requireNonNull(versionGate);
+        if (gate.findRefusal().isPresent()) {
+            context.close();
+        } else if (frame.kind() == Frame.Kind.CLUSTER_VERSION) {
+            gate.acceptAnnouncement(frame);
+        } else {
+            listener.onFrame(this, frame);
+        }
     }
 
     @Override

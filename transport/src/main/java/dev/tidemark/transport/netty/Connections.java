@@ -17,8 +17,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -148,6 +146,7 @@ final class Connections {
                 (remote ? wanHeartbeatTimeout : heartbeatTimeout).multipliedBy(timerScale),
                 lane -> new Dialer(
                         new Handshake(identity.clusterId(), identity.node().name(), node.name(), lane),
+                        membership.getVersions(),
                         tls,
                         remote,
                         selectThread(lane),
@@ -211,14 +210,16 @@ final class Connections {
 
     private void answerHandshake(Channel channel, String text) {
         Handshake handshake;
+        VersionGate gate;
         try {
             handshake = Handshake.parseAndVerify(
                     text, identity.clusterId(), identity.node().name());
             TransportTls.verifyPeerName(channel, handshake.sourceNode());
-            if (isOutdated(handshake)) {
-                throw new IllegalArgumentException("release mismatch: an index has indexing version 3, so node ["
-                        + handshake.sourceNode() + "] needs release 0.3.0 or later");
-            }
+            membership.getVersions().observeBuildNumber(handshake.sourceNode(), handshake.buildNumber());
+            gate = new VersionGate(membership.getVersions(), handshake.sourceNode(), handshake.buildNumber());
+            gate.findRefusal().ifPresent(refusal -> {
+                throw new IllegalArgumentException(refusal);
+            });
         } catch (IllegalArgumentException | SSLPeerUnverifiedException e) {
             LOGGER.debug("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
             Handshake.writeText(channel, String.valueOf(e.getMessage())).addListener(ChannelFutureListener.CLOSE);
@@ -226,7 +227,7 @@ final class Connections {
         }
         if (handshake.lane() == Lane.CONTROL) {
             prepareReturnConnections(handshake.sourceNode());
-            acceptConnection(channel, handshake);
+            acceptConnection(channel, handshake, gate);
         } else {
             // The peer sends nothing before the answer, so no frame is in the pipeline while it changes threads.
             channel.deregister()
@@ -234,34 +235,13 @@ final class Connections {
                             .register(channel)
                             .addListener(registered -> {
                                 if (registered.isSuccess() && channel.isActive()) {
-                                    acceptConnection(channel, handshake);
+                                    acceptConnection(channel, handshake, gate);
                                 }
                             }));
         }
     }
 
-    private boolean isOutdated(Handshake handshake) {
-        return handshake.featureVersion() == 0 && membership.requiresFeatureVersion(handshake.sourceNode());
-    }
-
-    /** Covers a catalog that this node learns only after the handshake. */
-    private void closeOnceOutdated(Channel channel, Handshake handshake) {
-        channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object frame) {
-                if (isOutdated(handshake)) {
-                    context.close();
-                } else {
-                    context.fireChannelRead(frame);
-                }
-            }
-        });
-    }
-
-    private void acceptConnection(Channel channel, Handshake handshake) {
-        if (handshake.featureVersion() == 0) {
-            closeOnceOutdated(channel, handshake);
-        }
+    private void acceptConnection(Channel channel, Handshake handshake, VersionGate gate) {
         Peer peer = peers.get(handshake.sourceNode());
         if (peer != null) {
             peer.redialNow();
@@ -271,8 +251,8 @@ final class Connections {
         }
         Connection connection = createConnection(handshake.sourceNode(), handshake.lane());
         channel.pipeline().addLast(HeartbeatHandler.createForAcceptor(connection));
-        Handshake.writeText(channel, "");
-        connection.attachChannel(channel);
+        Handshake.writeText(channel, handshake.formatAcceptance());
+        connection.attachChannel(channel, gate);
     }
 
     /** A relay of another region may subscribe here at any failover, which should not wait for handshakes. */

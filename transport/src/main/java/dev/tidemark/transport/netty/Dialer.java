@@ -1,5 +1,6 @@
 package dev.tidemark.transport.netty;
 
+import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.transport.Lane;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -11,6 +12,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +29,7 @@ final class Dialer {
     private static final long MAX_BACKOFF_MILLIS = 1_000;
 
     private final Handshake handshake;
+    private final MemberVersions versions;
     private final @Nullable TransportTls tls;
     private final boolean remote;
     private final EventLoop loop;
@@ -49,12 +52,14 @@ final class Dialer {
     /** {@code addressResolver} may block. It returns empty for a node that has left the cluster. */
     Dialer(
             Handshake handshake,
+            MemberVersions versions,
             @Nullable TransportTls tls,
             boolean remote,
             EventLoop loop,
             Supplier<Optional<InetSocketAddress>> addressResolver,
             Supplier<Connection> connectionFactory) {
         this.handshake = handshake;
+        this.versions = versions;
         this.tls = tls;
         this.remote = remote;
         this.loop = loop;
@@ -131,9 +136,9 @@ final class Dialer {
                         if (isLocalLiveLane()) {
                             Sockets.selectLossBasedCongestionControl(channel);
                         }
-                        Handshake.initializeChannel(channel, tls).whenComplete((refusal, failure) -> {
+                        Handshake.initializeChannel(channel, tls).whenComplete((answer, failure) -> {
                             if (failure == null) {
-                                completeHandshake(attempt, channel, refusal, startNanos);
+                                completeHandshake(attempt, channel, answer, startNanos);
                             } else if (tls != null
                                     && (failure instanceof DecoderException ? failure.getCause() : failure)
                                             instanceof SSLException cause) {
@@ -158,16 +163,27 @@ final class Dialer {
         });
     }
 
-    private void completeHandshake(Connection attempt, Channel channel, String refusal, long startNanos) {
-        if (!refusal.isEmpty()) {
-            abortHandshake(channel, refusal);
+    private void completeHandshake(Connection attempt, Channel channel, String answer, long startNanos) {
+        OptionalInt buildNumber = Handshake.parseAcceptance(answer);
+        if (buildNumber.isEmpty()) {
+            abortHandshake(channel, answer);
             return;
         }
+
         try {
             // Only the handshake's text has been written so far: the queued frames wait for attachChannel.
             TransportTls.verifyPeerName(channel, handshake.destinationNode());
         } catch (SSLException e) {
             abortHandshake(channel, String.valueOf(e.getMessage()));
+            return;
+        }
+        if (!answer.isEmpty()) {
+            versions.observeBuildNumber(handshake.destinationNode(), buildNumber.getAsInt());
+        }
+        VersionGate gate = new VersionGate(versions, handshake.destinationNode(), buildNumber.getAsInt());
+        Optional<String> refusal = gate.findRefusal();
+        if (refusal.isPresent()) {
+            abortHandshake(channel, refusal.get());
             return;
         }
         lastRefusal = "";
@@ -179,7 +195,7 @@ final class Dialer {
         }
         HeartbeatHandler handler = HeartbeatHandler.createForDialer(attempt, System.nanoTime() - startNanos);
         channel.pipeline().addLast(handler);
-        attempt.attachChannel(channel);
+        attempt.attachChannel(channel, gate);
         if (heartbeatTimeout != null) {
             handler.startMonitoring(heartbeatTimeout);
             LOGGER.info("Connected to node [{}]", handshake.destinationNode());

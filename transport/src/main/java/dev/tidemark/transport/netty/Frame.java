@@ -50,7 +50,9 @@ record Frame(
         /** The handler failed; the body is an {@code ApiError}. */
         FAILURE,
         /** No handler received the request; the body is the reason in UTF-8. */
-        REJECTION
+        REJECTION,
+        /** The body names the sender's required {@code ClusterVersion}. */
+        CLUSTER_VERSION
     }
 
     /** Creates a frame that concerns one connection only. */

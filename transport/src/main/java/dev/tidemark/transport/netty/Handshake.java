@@ -2,7 +2,7 @@ package dev.tidemark.transport.netty;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.transport.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -14,21 +14,25 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.ProtocolException;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first frame of a connection, as one line of text. The accepting node answers with an empty frame, or with the
+ * The first frame of a connection, as one line of text. The accepting node answers with its build number, or with the
  * reason for its refusal. No other frame is written before that answer.
  */
-record Handshake(String clusterId, String sourceNode, String destinationNode, Lane lane, int featureVersion) {
+record Handshake(String clusterId, String sourceNode, String destinationNode, Lane lane, int buildNumber) {
     static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int FIELD_COUNT = 5;
+    private static final Pattern ACCEPTANCE = Pattern.compile("accepted (\\d{1,9})");
 
     Handshake(String clusterId, String sourceNode, String destinationNode, Lane lane) {
-        this(clusterId, sourceNode, destinationNode, lane, Membership.FEATURE_VERSION);
+        this(clusterId, sourceNode, destinationNode, lane, ClusterVersion.LATEST.getNumber());
     }
 
     String toText() {
@@ -39,7 +43,7 @@ record Handshake(String clusterId, String sourceNode, String destinationNode, La
                 sourceNode,
                 destinationNode,
                 lane.name(),
-                Integer.toString(featureVersion));
+                Integer.toString(buildNumber));
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code text} is meant for this cluster and node. */
@@ -53,9 +57,23 @@ record Handshake(String clusterId, String sourceNode, String destinationNode, La
         }
         requireEqual("cluster id", clusterId, fields[1]);
         requireEqual("node name", localNode, fields[3]);
-        // Release 0.2.0 sends no feature version.
-        int featureVersion = fields.length > FIELD_COUNT ? Integer.parseInt(fields[FIELD_COUNT]) : 0;
-        return new Handshake(fields[1], fields[2], fields[3], Lane.valueOf(fields[4]), featureVersion);
+        // Release 0.2.0 sends no build number.
+        int buildNumber = fields.length > FIELD_COUNT ? Integer.parseInt(fields[FIELD_COUNT]) : 0;
+        return new Handshake(fields[1], fields[2], fields[3], Lane.valueOf(fields[4]), buildNumber);
+    }
+
+    /** Returns the answer that accepts this handshake. Release 0.3.0 takes any text for a refusal. */
+    String formatAcceptance() {
+        return buildNumber > ClusterVersion.V0_3.getNumber() ? "accepted " + ClusterVersion.LATEST.getNumber() : "";
+    }
+
+    /** Returns the build number of the node that sent {@code answer}, or empty if that is a refusal. */
+    static OptionalInt parseAcceptance(String answer) {
+        if (answer.isEmpty()) {
+            return OptionalInt.of(ClusterVersion.V0_3.getNumber());
+        }
+        Matcher matcher = ACCEPTANCE.matcher(answer);
+        return matcher.matches() ? OptionalInt.of(Integer.parseInt(matcher.group(1))) : OptionalInt.empty();
     }
 
     /**

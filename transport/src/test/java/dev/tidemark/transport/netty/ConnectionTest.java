@@ -2,6 +2,8 @@ package dev.tidemark.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.SendBatch;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -20,7 +22,8 @@ class ConnectionTest {
         Connection connection = createConnection(1024);
         EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
         channel.config().setAllocator(new ExhaustedAllocator());
-        connection.attachChannel(channel);
+        connection.attachChannel(
+                channel, new VersionGate(new MemberVersions(), "peer", ClusterVersion.LATEST.getNumber()));
 
         connection.enqueueFrame(Frame.PING, _ -> events.add("discarded"));
         channel.runPendingTasks();
@@ -44,7 +47,8 @@ class ConnectionTest {
     void writesTheFramesOfABatchTogether() {
         Connection connection = createConnection(1 << 20);
         EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
-        connection.attachChannel(channel);
+        connection.attachChannel(
+                channel, new VersionGate(new MemberVersions(), "peer", ClusterVersion.LATEST.getNumber()));
 
         SendBatch.runBatched(() -> {
             for (int index = 0; index < 3; index++) {
@@ -63,7 +67,8 @@ class ConnectionTest {
     void closesWhenEvenTheFailuresOfDroppedRepliesDoNotFit() {
         Connection connection = createConnection(1);
         EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
-        connection.attachChannel(channel);
+        connection.attachChannel(
+                channel, new VersionGate(new MemberVersions(), "peer", ClusterVersion.LATEST.getNumber()));
         Frame reply = Frame.createUnrouted(Frame.Kind.RESPONSE, new byte[1000]);
 
         SendBatch.runBatched(() -> {

@@ -6,11 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.Generation;
-import dev.tidemark.core.catalog.History;
-import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -24,11 +19,6 @@ import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.SendBatch;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -328,42 +318,6 @@ class NettyTransportTest {
 
     private static NodeSpec createNode(String name, String region, ServerSocket socket) {
         return new NodeSpec(name, region, List.of(Role.RELAY), "127.0.0.1", socket.getLocalPort(), 0, 0, Map.of());
-    }
-
-    @Test
-    void refusesThePreviousReleaseOnceAGenerationHasALaterIndexingVersion() throws IOException {
-        Membership membership = new Membership(topology);
-        var identity = new NettyTransport.Identity("cluster", topology.getNode("a"));
-        transports.put("a", NettyTransport.start(identity, membership, settings, new SimpleMeterRegistry()));
-        for (int indexingVersion : List.of(2, 3)) {
-            var generation = new Generation(
-                    1, 1, new Layout(1, 0, false, "{}", "{}", indexingVersion), Generation.Source.HOME, Map.of());
-            var index = new IndexMetadata(1, "items", List.of(generation), Map.of(), null);
-            membership.observeCatalog(
-                    Catalog.create(indexingVersion, History.EMPTY, topology, List.of(index), settings));
-
-            assertThat(exchangeHandshake(identity.node(), "tidemark/5/5-5 cluster b a REQUEST"))
-                    .matches(indexingVersion == 2 ? "" : "release mismatch.*");
-            assertThat(exchangeHandshake(identity.node(), new Handshake("cluster", "b", "a", Lane.REQUEST).toText()))
-                    .isEmpty();
-        }
-    }
-
-    private static String exchangeHandshake(NodeSpec node, String text) throws IOException {
-        EmbeddedChannel codec = new EmbeddedChannel(new FrameDecoder());
-        var _ = Handshake.writeText(codec, text);
-        try (Socket socket = new Socket(node.host(), node.port())) {
-            socket.setSoTimeout((int) TIMEOUT.toMillis());
-            socket.getOutputStream().write(ByteBufUtil.getBytes((ByteBuf)
-                    codec.outboundMessages().element()));
-            while (codec.inboundMessages().isEmpty()) {
-                codec.writeInbound(
-                        Unpooled.buffer().writeByte(new DataInputStream(socket.getInputStream()).readByte()));
-            }
-            return new String(codec.<Frame>readInbound().body(), StandardCharsets.UTF_8);
-        } finally {
-            codec.finishAndReleaseAll();
-        }
     }
 
     private Endpoint startNode(String name) {

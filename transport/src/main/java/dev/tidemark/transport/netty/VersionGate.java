@@ -1,0 +1,65 @@
+package dev.tidemark.transport.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.MemberVersions;
+import io.netty.buffer.ByteBuf;
+import java.util.Optional;
+
+/**
+ * Admits the frames of one connection only while the peer's build has the required cluster version. It announces that version ahead of
+ * the frames, so a node requires it before it receives anything that depends on it, even data that it forwards undecoded. Confined to
+ * the channel's thread.
+ */
+final class VersionGate {
+    private final MemberVersions versions;
+    private final String peerName;
+    private final int peerBuildNumber;
+    private ClusterVersion announcedVersion = ClusterVersion.V0_3;
+
+    VersionGate(MemberVersions versions, String peerName, int peerBuildNumber) {
+        this.versions = versions;
+        this.peerName = peerName;
+        this.peerBuildNumber = peerBuildNumber;
+    }
+
+    /** Returns why the connection must close, if it must. */
+    Optional<String> findRefusal() {
+        return findRefusal(versions.getRequiredVersion());
+    }
+
+    private Optional<String> findRefusal(ClusterVersion requiredVersion) {
+        if (peerBuildNumber >= ClusterVersion.LATEST.getNumber()) {
+            return Optional.empty();
+        }
+        // Release 0.2.0 accepts a connection as 0.3.0 does, and differs only in its own handshakes and its gossip.
+        int buildNumber =
+                Math.min(peerBuildNumber, versions.findBuildNumber(peerName).orElse(peerBuildNumber));
+        if (buildNumber >= requiredVersion.getNumber()) {
+            return Optional.empty();
+        }
+        return Optional.of("cluster version mismatch: the cluster requires version " + requiredVersion.getLabel()
+                + ", but node [" + peerName + "] runs a build of version " + ClusterVersion.formatNumber(buildNumber)
+                + "; upgrade that node");
+    }
+
+    /** Returns whether a frame may follow in {@code buffer}. Call it after the frame has left the queue, so that it covers the frame's content. */
+    boolean prepareWrite(ByteBuf buffer) {
+        ClusterVersion requiredVersion = versions.getRequiredVersion();
+        if (findRefusal(requiredVersion).isPresent()) {
+            return false;
+        }
+        if (announcedVersion != requiredVersion) {
+            Frame.createUnrouted(
+                            Frame.Kind.CLUSTER_VERSION, requiredVersion.name().getBytes(UTF_8))
+                    .writeTo(buffer);
+            announcedVersion = requiredVersion;
+        }
+        return true;
+    }
+
+    void acceptAnnouncement(Frame frame) {
+        versions.raiseRequiredVersion(ClusterVersion.valueOf(new String(frame.body(), UTF_8)));
+    }
+}
