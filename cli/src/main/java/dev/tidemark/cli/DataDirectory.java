@@ -1,7 +1,7 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.FormatVersion;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
 import java.io.IOException;

@@ -41,7 +41,7 @@ class StoredCatalogTest {
         assertThat(file.hasCurrentVersion()).isTrue();
         assertThat(file.readValue()).contains(catalog);
         assertThatIllegalStateException()
-                .isThrownBy(new StateFile<>(file.disk(), file.name(), 2, Catalog.class)::readValue)
-                .withMessageContaining("format version 3, expected 2");
+                .isThrownBy(new StateFile<>(file.disk(), file.name(), 3, Catalog.class)::readValue)
+                .withMessageContaining("format version " + Catalog.FORMAT_VERSION.current() + ", expected 3");
     }
 }

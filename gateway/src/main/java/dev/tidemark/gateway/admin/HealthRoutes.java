@@ -3,6 +3,7 @@ package dev.tidemark.gateway.admin;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.CoreSettings;
@@ -25,6 +26,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reports the health of this gateway's region. */
@@ -184,10 +186,18 @@ public final class HealthRoutes {
                         "active_shards_percent_as_number",
                         replicaCount == 0 ? 100.0 : 100.0 * shards.currentCount() / replicaCount);
         health.problems().forEach(body.putArray("problems")::add);
+        ArrayNode warnings = body.putArray("warnings");
         context.endpoint().listExpiringCertificates().stream()
                 .map(CertificateExpiry::formatWarning)
-                .forEach(body.putArray("warnings")::add);
-        health.warnings().forEach(body.withArrayProperty("warnings")::add);
+                .forEach(warnings::add);
+        health.warnings().forEach(warnings::add);
+        ClusterVersion clusterVersion = context.membership().getVersions().getRequiredVersion();
+        body.put("cluster_version", clusterVersion.getLabel());
+        if (clusterVersion != ClusterVersion.LATEST) {
+            warnings.add("the cluster version stays " + clusterVersion.getLabel()
+                    + " until every member has started with a build of version " + ClusterVersion.LATEST.getLabel()
+                    + "; see [upgrade_awaits] in GET /_cluster/nodes");
+        }
         return RestResponse.ofJson(timedOut ? 408 : 200, body);
     }
 }

@@ -4,6 +4,7 @@ import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
@@ -73,7 +74,10 @@ public record MembershipRoutes(HomeCalls home) {
     }
 
     private static RestResponse formatNodes(NodeList list) {
-        ObjectNode body = Json.MAPPER.createObjectNode();
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("cluster_version", list.clusterVersion().getLabel());
+        body.set("upgrade_awaits", Json.MAPPER.valueToTree(list.awaitedNodes()));
         ObjectNode nodes = body.putObject("nodes");
         for (NodeStatus node : list.nodes()) {
             ObjectNode entry = Json.MAPPER.valueToTree(ClusterConfig.describeNode(node.spec()));
@@ -82,7 +86,10 @@ public record MembershipRoutes(HomeCalls home) {
                     .put("available", node.available())
                     .put("voting_relay", node.votingRelay())
                     .put("replica_count", node.replicaCount())
-                    .put("drain_blocker", node.drainBlocker());
+                    .put("drain_blocker", node.drainBlocker())
+                    .put(
+                            "build_version",
+                            node.buildNumber() == null ? null : ClusterVersion.formatNumber(node.buildNumber()));
             nodes.set(node.spec().name(), entry);
         }
         return RestResponse.ofJson(200, body);

@@ -3,6 +3,8 @@ package dev.tidemark.home.leader;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
@@ -18,6 +20,7 @@ import dev.tidemark.protocol.home.GetNodesRequest.NodeList;
 import dev.tidemark.protocol.home.GetNodesRequest.NodeStatus;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -29,6 +32,7 @@ final class MembershipMonitor {
     private final EventLoop loop;
     private final ReplicatedLog log;
     private final RegionMonitor regions;
+    private final MemberVersions versions;
     private final int maxMoveCount;
     private final Map<String, Long> planNanosByRegion = new HashMap<>();
 
@@ -36,6 +40,7 @@ final class MembershipMonitor {
         this.loop = term.loop();
         this.log = term.log();
         this.regions = regions;
+        versions = term.memberVersions();
         maxMoveCount = term.settings().get(HomeSettings.MAX_CONCURRENT_MOVES);
     }
 
@@ -50,9 +55,14 @@ final class MembershipMonitor {
     }
 
     NodeList describeNodes(CatalogEditor editor) {
-        return new NodeList(editor.catalog().topology().nodes().stream()
-                .map(node -> describeNode(editor, node))
-                .toList());
+        return new NodeList(
+                editor.catalog().topology().nodes().stream()
+                        .map(node -> describeNode(editor, node))
+                        .toList(),
+                editor.catalog().clusterVersion(),
+                editor.catalog().supports(ClusterVersion.LATEST)
+                        ? List.of()
+                        : versions.listAwaitedNodes(editor.catalog().topology(), ClusterVersion.LATEST));
     }
 
     Catalog removeNode(CatalogEditor editor, String node) {
@@ -72,8 +82,10 @@ final class MembershipMonitor {
 
     private NodeStatus describeNode(CatalogEditor editor, NodeSpec node) {
         Topology topology = editor.catalog().topology();
+        Integer buildNumber = versions.findBuildNumber(node.name()).orElse(null);
         if (isLeavingGroup(topology, node.name())) {
-            return new NodeStatus(node, NodeState.DRAINING, null, false, 0, "it is leaving the Raft group");
+            return new NodeStatus(
+                    node, NodeState.DRAINING, null, false, 0, "it is leaving the Raft group", buildNumber);
         }
         NodeState state = topology.getState(node.name());
         Optional<RegionReconciler> report = regions.findRecentStatus(node.region())
@@ -90,6 +102,7 @@ final class MembershipMonitor {
                 state == NodeState.DRAINING
                         ? report.flatMap(found -> found.findDrainBlocker(node))
                                 .orElse("the leader waits for a report of region [" + node.region() + "]")
-                        : null);
+                        : null,
+                buildNumber);
     }
 }

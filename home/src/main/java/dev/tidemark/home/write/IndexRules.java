@@ -40,9 +40,8 @@ final class IndexRules {
         // A rebuild that no region has switched to may still be aborted, so its setting does not apply yet.
         deletedIdPolicy = DeletedIdPolicy.of(index.getNewestActiveGeneration().layout());
         rules = index.generations().stream()
-                .map(generation -> new SchemaRule(
-                        Schema.of(generation.layout()),
-                        !StrictWaiver.isStrictWaived(index, generation)))
+                .map(generation ->
+                        new SchemaRule(Schema.of(generation.layout()), !StrictWaiver.isStrictWaived(index, generation)))
                 .distinct()
                 .toList();
         rootPath = MappedPath.createRoot(rules.stream().map(SchemaRule::schema).toList());

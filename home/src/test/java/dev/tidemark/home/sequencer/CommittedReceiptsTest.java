@@ -1,5 +1,8 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.home.TestTopology;
+import dev.tidemark.core.record.CatalogRecord;
+import dev.tidemark.core.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.Batch;
@@ -78,7 +81,7 @@ class CommittedReceiptsTest {
     void restoresTheLowerBoundAndTheBatchOfACatalogChange() {
         receipts.restartAfter(4);
         UUID requestId = new UUID(1, 1);
-        Batch batch = new Batch(5, 6, new Tick(6, 1, 5), new byte[] {7});
+        Batch batch = Batch.encodeRecords(List.of(new CatalogRecord(Catalog.createEmpty(TestTopology.TOPOLOGY).withSeqNo(5)), new Tick(6, 1, 5)));
         LogEntry entry = new LogEntry(1, 1, batch, Map.of(), List.of(new WriteReceipt(requestId, 0, new byte[0])));
         receipts.addEntry(entry);
 

@@ -1,15 +1,28 @@
 package dev.tidemark.protocol.home;
 
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.transport.Request;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the state of every node. Idempotent. */
 public record GetNodesRequest() implements Request<GetNodesRequest.NodeList> {
-    /** The nodes in the order of the topology. */
-    public record NodeList(List<NodeStatus> nodes) {}
+    /**
+     * The nodes in the order of the topology.
+     *
+     * @param awaitedNodes the members whose upgrade the next cluster version needs; null from a leader of release 0.3.0
+     */
+    public record NodeList(
+            List<NodeStatus> nodes,
+            ClusterVersion clusterVersion,
+            @Nullable List<String> awaitedNodes) {
+        public NodeList {
+            clusterVersion = Objects.requireNonNullElse(clusterVersion, ClusterVersion.V0_3);
+        }
+    }
 
     /**
      * One node.
@@ -17,6 +30,7 @@ public record GetNodesRequest() implements Request<GetNodesRequest.NodeList> {
      * @param available whether it is up and has recovered; null if it is drained or its region does not report
      * @param replicaCount the replicas that the catalog places on it
      * @param drainBlocker why a draining node is not drained yet
+     * @param buildNumber what it has announced to the leader, if anything
      */
     public record NodeStatus(
             NodeSpec spec,
@@ -24,7 +38,8 @@ public record GetNodesRequest() implements Request<GetNodesRequest.NodeList> {
             @Nullable Boolean available,
             boolean votingRelay,
             int replicaCount,
-            @Nullable String drainBlocker) {}
+            @Nullable String drainBlocker,
+            @Nullable Integer buildNumber) {}
 
     @Override
     public Class<NodeList> getResponseType() {

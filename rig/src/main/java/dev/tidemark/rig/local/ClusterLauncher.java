@@ -135,7 +135,7 @@ final class ClusterLauncher {
     }
 
     /** An empty {@code classPath} means that of this process. */
-    private static ClusterProcess launchNode(ClusterDirectory directory, String name, String classPath) {
+    static ClusterProcess launchNode(ClusterDirectory directory, String name, String classPath) {
         if (directory.isSecure()) {
             issueCredentials(directory, directory.readState().clusterId(), List.of(name));
         }

@@ -143,7 +143,8 @@ final class LogNode implements ReplicatedLog, DocumentReader {
                         context.metrics(),
                         workers,
                         this::getClockSeqNo,
-                        !appliedLiveWrite, context.membership().getVersions()),
+                        !appliedLiveWrite,
+                        context.membership().getVersions()),
                 getApplied());
     }
 
