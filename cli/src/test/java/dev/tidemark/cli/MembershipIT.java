@@ -1,11 +1,11 @@
 package dev.tidemark.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.tidemark.core.catalog.ClusterVersion;
 import static dev.tidemark.cli.TestCluster.HOME;
 import static dev.tidemark.cli.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
@@ -90,42 +90,49 @@ class MembershipIT {
         mixedIndex.changeDocuments(5);
         mixedIndex.verifyRegions();
         List.of("us-west-1", "us-east-3").forEach(MembershipIT::restartNode);
-if (!PREVIOUS_CLASS_PATH.isEmpty()) {
-    awaitClusterVersion(ClusterVersion.V0_3, "us-west-3");
-    assertThat(fetchNodes().at("/us-west-3/build_version").asString()).isEqualTo("0.3");
-}
-restartNode("us-west-3");
+        if (!PREVIOUS_CLASS_PATH.isEmpty()) {
+            awaitClusterVersion(ClusterVersion.V0_3, "us-west-3");
+            assertThat(fetchNodes().at("/us-west-3/build_version").asString()).isEqualTo("0.3");
+        }
+        restartNode("us-west-3");
 
-assertPreviousReleaseNodeCount(0);
-awaitClusterVersion(ClusterVersion.LATEST);
-mixedIndex.changeDocuments(5);
+        assertPreviousReleaseNodeCount(0);
+        awaitClusterVersion(ClusterVersion.LATEST);
+        mixedIndex.changeDocuments(5);
         mixedIndex.verifyRegions();
         cluster.verifyReplicas(INDEX);
         cluster.execute(HOME, "DELETE", "/mixed", "");
-if (!PREVIOUS_CLASS_PATH.isEmpty()) { assertPreviousReleaseIsRefused(); }
-}
+        if (!PREVIOUS_CLASS_PATH.isEmpty()) {
+            assertPreviousReleaseIsRefused();
+        }
+    }
 
-private static void awaitClusterVersion(ClusterVersion version, String... awaitedNodes) {
-    TestCluster.waitFor("cluster version " + version).untilAsserted(() -> {
-        JsonNode nodeList = cluster.execute(HOME, "GET", "/_cluster/nodes", "");
-        assertThat(nodeList.path("cluster_version").asString()).isEqualTo(version.getLabel());
-        assertThat(nodeList.path("upgrade_awaits")).extracting(JsonNode::asString).containsExactly(awaitedNodes);
-        JsonNode health = cluster.execute(HOME, "GET", "/_cluster/health", "");
-        assertThat(health.path("cluster_version").asString()).isEqualTo(version.getLabel());
-        assertThat(health.path("warnings")).hasSize(version == ClusterVersion.LATEST ? 0 : 1);
-    });
-}
+    private static void awaitClusterVersion(ClusterVersion version, String... awaitedNodes) {
+        TestCluster.waitFor("cluster version " + version).untilAsserted(() -> {
+            JsonNode nodeList = cluster.execute(HOME, "GET", "/_cluster/nodes", "");
+            assertThat(nodeList.path("cluster_version").asString()).isEqualTo(version.getLabel());
+            assertThat(nodeList.path("upgrade_awaits"))
+                    .extracting(JsonNode::asString)
+                    .containsExactly(awaitedNodes);
+            JsonNode health = cluster.execute(HOME, "GET", "/_cluster/health", "");
+            assertThat(health.path("cluster_version").asString()).isEqualTo(version.getLabel());
+            assertThat(health.path("warnings")).hasSize(version == ClusterVersion.LATEST ? 0 : 1);
+        });
+    }
 
-private static void assertPreviousReleaseIsRefused() {
-    String node = "us-west-9";
-    runLocalCommand("add " + node + " --region us-west --roles relay,index");
-    processes.killNode(node);
-    assertThatThrownBy(() -> processes.startNode(node, false, PREVIOUS_CLASS_PATH)).hasMessageContaining("node.owner has format version");
+    private static void assertPreviousReleaseIsRefused() {
+        String node = "us-west-9";
+        runLocalCommand("add " + node + " --region us-west --roles relay,index");
+        processes.killNode(node);
+        assertThatThrownBy(() -> processes.startNode(node, false, PREVIOUS_CLASS_PATH))
+                .hasMessageContaining("node.owner has format version");
 
-    processes.startNode(node, true, PREVIOUS_CLASS_PATH);
-    TestCluster.waitFor("the refusal of node " + node).until(() -> Files.readString(processes.getLogFile(node)).contains("node [" + node + "] runs a build of version 0.3; upgrade that node"));
-    runLocalCommand("remove " + node);
-}
+        processes.startNode(node, true, PREVIOUS_CLASS_PATH);
+        TestCluster.waitFor("the refusal of node " + node)
+                .until(() -> Files.readString(processes.getLogFile(node))
+                        .contains("node [" + node + "] runs a build of version 0.3; upgrade that node"));
+        runLocalCommand("remove " + node);
+    }
 
     @Test
     @Order(1)

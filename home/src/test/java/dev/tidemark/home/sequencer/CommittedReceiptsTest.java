@@ -1,12 +1,12 @@
 package dev.tidemark.home.sequencer;
 
-import dev.tidemark.home.TestTopology;
-import dev.tidemark.core.record.CatalogRecord;
-import dev.tidemark.core.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.TestTopology;
 import dev.tidemark.protocol.home.WriteResult;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,7 +81,8 @@ class CommittedReceiptsTest {
     void restoresTheLowerBoundAndTheBatchOfACatalogChange() {
         receipts.restartAfter(4);
         UUID requestId = new UUID(1, 1);
-        Batch batch = Batch.encodeRecords(List.of(new CatalogRecord(Catalog.createEmpty(TestTopology.TOPOLOGY).withSeqNo(5)), new Tick(6, 1, 5)));
+        Batch batch = Batch.encodeRecords(List.of(
+                new CatalogRecord(Catalog.createEmpty(TestTopology.TOPOLOGY).withSeqNo(5)), new Tick(6, 1, 5)));
         LogEntry entry = new LogEntry(1, 1, batch, Map.of(), List.of(new WriteReceipt(requestId, 0, new byte[0])));
         receipts.addEntry(entry);
 

@@ -212,11 +212,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts a node that is not running, on an empty disk if {@code wipe}, and returns once it listens. */
     public void startNode(String node, boolean wipe) {
-startNode(node, wipe, "");
-}
+        startNode(node, wipe, "");
+    }
 
-/** As {@link #startNode(String, boolean)}, with the build on {@code classPath} unless that is empty. */
-public void startNode(String node, boolean wipe, String classPath) {
+    /** As {@link #startNode(String, boolean)}, with the build on {@code classPath} unless that is empty. */
+    public void startNode(String node, boolean wipe, String classPath) {
         directory.runLocked(() -> {
             if (!getProcess(node).awaitExit(Duration.ofSeconds(1))) {
                 throw new IllegalStateException("node [" + node + "] is already running");
@@ -225,8 +225,9 @@ public void startNode(String node, boolean wipe, String classPath) {
             if (wipe) {
                 deleteRecursively(directory.getDataDirectory(node));
             }
-            ClusterLauncher.launchNode(directory, node, classPath); });
-awaitListening(node);
+            ClusterLauncher.launchNode(directory, node, classPath);
+        });
+        awaitListening(node);
     }
 
     private void awaitListening(String node) {
