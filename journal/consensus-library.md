@@ -39,6 +39,7 @@ and were not reproduced without their fix.
 | `SegmentedRaftLog.close` deadlocks with its cache eviction thread | `RatisShutdown` stops that thread first, by reflection | `LogFaultSequenceTest`, by chance |
 | gRPC waits forever for a connection that it accepts during its shutdown | `RatisShutdown` closes the remaining ones, by reflection | `RatisShutdownTest` |
 | After a partition, the connections wait out TCP's retransmission backoff | `ConnectionResetter` replaces them, by reflection | `ReplicatedLogTest` |
+| An election locks an adapter instead of the server, and can win after it has ended ([293](bugs/293-election-races-with-vote.md)) | `LockingRoleInfo` starts elections with a locking adapter | `ElectionLockTest` |
 | A request's commit index is capped at its last entry | Health uses the members' commit indexes that come with it | none |
 
 The guard is a custom RPC type around gRPC. A server interceptor plus the election pause was the first plan, but a paused

@@ -60,6 +60,10 @@ final class LeaderWatchdog {
 
     /** Does what Ratis's own timeout does. Its public call would skip the pre-vote, and could depose a healthy leader. */
     static void startPreVote(RaftServer.Division division) {
+        // A candidate holds the monitor while it syncs its term, which must not block the loop.
+        if (!division.getInfo().isFollower()) {
+            return;
+        }
         try {
             Method method = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
             method.setAccessible(true);

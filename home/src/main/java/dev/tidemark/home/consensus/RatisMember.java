@@ -35,6 +35,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.LockingRoleInfo;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
@@ -145,6 +146,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                         new GuardedRpcType.Hooks(guard, this::startVoteRequest, this::isSkippedVoter, this)))
                 .build();
         division = server.getDivision(groupId);
+        LockingRoleInfo.replaceRole(division);
         electionBackoff = new ElectionBackoff(division);
         connectionResetter = new ConnectionResetter(division);
         voteConnections = new VoteConnections(division, connectionResetter::recordReply);

@@ -109,9 +109,21 @@ final class RatisShutdown {
         return findFieldValue(owner, name).orElseThrow();
     }
 
+    private static Field findField(Class<?> type, String name) throws NoSuchFieldException {
+        try {
+            return type.getDeclaredField(name);
+        } catch (NoSuchFieldException e) {
+            Class<?> superclass = type.getSuperclass();
+            if (superclass == null) {
+                throw e;
+            }
+            return findField(superclass, name);
+        }
+    }
+
     private static Optional<Object> findFieldValue(Object owner, String name) {
         try {
-            Field field = owner.getClass().getDeclaredField(name);
+            Field field = findField(owner.getClass(), name);
             field.setAccessible(true);
             return Optional.ofNullable(field.get(owner));
         } catch (ReflectiveOperationException e) {
