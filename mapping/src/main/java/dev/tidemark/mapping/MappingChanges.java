@@ -235,7 +235,7 @@ public final class MappingChanges {
         return "no longer receives the values of [" + origin + "]";
     }
 
-    static boolean isSearchable(Schema schema, FieldMapping field) {
+    private static boolean isSearchable(Schema schema, FieldMapping field) {
         return (field.isIndexed() || field.hasDocValues()) && schema.readsPath(field.getName());
     }
 }

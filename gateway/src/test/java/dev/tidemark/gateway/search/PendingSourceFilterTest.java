@@ -56,10 +56,7 @@ class PendingSourceFilterTest {
             """)
     void hidesAFieldOnceAnotherRegionDoes(String endpoint, String body) throws IOException {
         beginRebuild(1);
-        // The repetitions put the response into the nodes' caches.
-        for (int i = 0; i < 10; i++) {
-            assertThat(sendRead("/items/" + endpoint, body).getText()).contains("secret");
-        }
+        assertThat(sendRead("/items/" + endpoint, body).getText()).contains("secret");
 
         beginRebuild(2);
 

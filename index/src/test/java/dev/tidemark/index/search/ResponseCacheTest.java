@@ -48,6 +48,13 @@ class ResponseCacheTest {
         assertThat(repeatSearch(BODY)).isNotSameAs(getResponse(request, 1));
         assertThat(repeatSearch(BODY)).isNotSameAs(getResponse(createRequest("other", BODY, false), 1, 2));
         assertThat(repeatSearch(BODY)).isNotSameAs(getResponse(createRequest("items", BODY, true), 1, 2));
+        SourceFilter pendingFilter = new SourceFilter(true, List.of(), List.of("brand"));
+        assertThat(repeatSearch(BODY))
+                .isNotSameAs(getResponse(
+                        new ShardSearchRequest(
+                                0, 0, "items", List.of(), request.body(), 0, false, pendingFilter, true, null),
+                        1,
+                        2));
         // The two bodies have the same hash.
         assertThat(repeatSearch(BODY))
                 .isNotSameAs(getResponse(createRequest("items", BODY.replace("Aa", "BB"), false), 1, 2));
