@@ -8,7 +8,7 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.protocol.shard.ShardSearchRequest;
+import dev.tidemark.index.search.ShardSearchRequest;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.view.ShardView;

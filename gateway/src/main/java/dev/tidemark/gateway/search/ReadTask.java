@@ -3,7 +3,7 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.query.SourceFilter;
+import dev.tidemark.index.search.SourceFilter;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.transport.RoleContext;

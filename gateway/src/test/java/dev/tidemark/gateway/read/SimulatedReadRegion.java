@@ -24,7 +24,7 @@ import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.TransportSettings;
-import dev.tidemark.protocol.shard.ShardGetRequest;
+import dev.tidemark.index.search.ShardGetRequest;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;

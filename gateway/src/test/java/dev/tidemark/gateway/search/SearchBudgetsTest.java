@@ -11,7 +11,7 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.gateway.read.FreshnessDemand;
-import dev.tidemark.query.aggregation.AggregationParser;
+import dev.tidemark.index.search.aggregation.AggregationParser;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.Schema;
 import java.io.IOException;

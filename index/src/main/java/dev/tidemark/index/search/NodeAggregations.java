@@ -1,19 +1,19 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.settings.SearchSettings;
-import dev.tidemark.query.aggregation.Aggregation;
+import dev.tidemark.index.search.aggregation.Aggregation;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.aggregation.AggregationContext;
 import dev.tidemark.index.search.aggregation.AggregationPass;
-import dev.tidemark.query.aggregation.BucketBudget;
-import dev.tidemark.query.aggregation.PartialAggregate;
-import dev.tidemark.query.aggregation.SingleBucketAggregation;
+import dev.tidemark.index.search.aggregation.BucketBudget;
+import dev.tidemark.index.search.aggregation.PartialAggregate;
+import dev.tidemark.index.search.aggregation.SingleBucketAggregation;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.execution.DocRange;
 import dev.tidemark.index.search.execution.Matcher;
 import dev.tidemark.index.search.execution.QueryPlanner;
-import dev.tidemark.query.dsl.QueryParser;
+import dev.tidemark.index.search.query.QueryParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;

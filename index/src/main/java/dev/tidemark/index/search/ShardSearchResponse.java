@@ -1,6 +1,6 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.query.aggregation.PartialAggregate;
+import dev.tidemark.index.search.aggregation.PartialAggregate;
 import java.util.List;
 
 /**

@@ -11,7 +11,7 @@ import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.core.settings.SearchSettings;
 import dev.tidemark.index.runtime.ReadQueue;
-import dev.tidemark.protocol.shard.ShardGetRequest.FoundDocuments;
+import dev.tidemark.index.search.ShardGetRequest.FoundDocuments;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.LiveSearcher;

@@ -10,7 +10,7 @@ import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.search.execution.BatchScorer;
 import dev.tidemark.index.search.execution.QueryPlanner;
 import dev.tidemark.index.search.execution.Workspace;
-import dev.tidemark.query.dsl.QueryParser;
+import dev.tidemark.index.search.query.QueryParser;
 import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.SortParser;

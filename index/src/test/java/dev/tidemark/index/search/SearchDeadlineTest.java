@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.query.dsl.InterruptibleTerms;
+import dev.tidemark.index.search.cache.InterruptibleTerms;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.query.dsl.DateMath;
+import dev.tidemark.index.search.query.DateMath;
 import dev.tidemark.mapping.DateFormat;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.GeoPointMapping;

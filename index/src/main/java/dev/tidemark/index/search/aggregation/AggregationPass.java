@@ -3,7 +3,7 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.index.search.aggregation.AggregationCache.Entry;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.execution.DocRange;
-import dev.tidemark.query.dsl.ShardDependentQuery;
+import dev.tidemark.index.search.query.ShardDependentQuery;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

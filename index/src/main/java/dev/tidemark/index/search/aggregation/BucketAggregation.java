@@ -2,7 +2,7 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.query.dsl.JsonQueries;
+import dev.tidemark.index.search.query.JsonQueries;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

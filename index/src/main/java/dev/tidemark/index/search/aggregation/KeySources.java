@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.query.dsl.ShardDependentQuery;
+import dev.tidemark.index.search.query.ShardDependentQuery;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

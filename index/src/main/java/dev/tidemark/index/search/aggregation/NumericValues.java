@@ -2,7 +2,7 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.query.dsl.DateMath;
+import dev.tidemark.index.search.query.DateMath;
 import dev.tidemark.mapping.NumericType;
 import java.io.IOException;
 import java.math.BigDecimal;

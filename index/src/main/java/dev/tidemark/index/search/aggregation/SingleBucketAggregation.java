@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.query.dsl.JsonQueries;
+import dev.tidemark.index.search.query.JsonQueries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

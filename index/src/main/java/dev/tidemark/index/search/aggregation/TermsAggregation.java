@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.query.dsl.JsonQueries;
+import dev.tidemark.index.search.query.JsonQueries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

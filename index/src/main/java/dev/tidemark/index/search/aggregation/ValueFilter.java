@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.query.dsl.JsonQueries;
+import dev.tidemark.index.search.query.JsonQueries;
 import dev.tidemark.mapping.NumericType;
 import java.util.ArrayList;
 import java.util.List;

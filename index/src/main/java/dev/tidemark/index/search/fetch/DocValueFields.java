@@ -2,7 +2,7 @@ package dev.tidemark.index.search.fetch;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.query.dsl.FieldPatterns;
+import dev.tidemark.index.search.query.FieldPatterns;
 import dev.tidemark.mapping.DateFormat;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.KeywordMapping;

@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.fetch;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.mapping.AsciiTokenizer;
-import dev.tidemark.query.dsl.InterruptibleTerms;
+import dev.tidemark.index.memory.AsciiTokenizer;
+import dev.tidemark.index.search.cache.InterruptibleTerms;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.KeywordMapping;
 import dev.tidemark.mapping.Schema;

@@ -2,8 +2,8 @@ package dev.tidemark.index.search.fetch;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.query.dsl.FieldPatterns;
-import dev.tidemark.query.dsl.HighlightQueries;
+import dev.tidemark.index.search.query.FieldPatterns;
+import dev.tidemark.index.search.query.HighlightQueries;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.KeywordMapping;
 import dev.tidemark.mapping.Schema;

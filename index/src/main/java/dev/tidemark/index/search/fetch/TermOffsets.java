@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.fetch;
 
-import dev.tidemark.mapping.AsciiTokenizer;
+import dev.tidemark.index.memory.AsciiTokenizer;
 import java.util.Arrays;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;

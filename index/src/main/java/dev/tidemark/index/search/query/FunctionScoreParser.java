@@ -4,7 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.config.Units;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.query.dsl.FunctionScoreQuery.ScoreFunction;
+import dev.tidemark.index.search.query.FunctionScoreQuery.ScoreFunction;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.GeoPoint;
 import dev.tidemark.mapping.GeoPointMapping;

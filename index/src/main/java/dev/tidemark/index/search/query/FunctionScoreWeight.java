@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.query;
 
-import dev.tidemark.query.dsl.FunctionScoreQuery.ScoreFunction;
+import dev.tidemark.index.search.query.FunctionScoreQuery.ScoreFunction;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.query.dsl.MatchOptions.Mode;
+import dev.tidemark.index.search.query.MatchOptions.Mode;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.Schema;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.query.dsl.MatchOptions.Mode;
+import dev.tidemark.index.search.query.MatchOptions.Mode;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.GeoPointMapping;
 import dev.tidemark.mapping.KeywordMapping;

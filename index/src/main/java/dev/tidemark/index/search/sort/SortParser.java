@@ -3,7 +3,7 @@ package dev.tidemark.index.search.sort;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.query.dsl.Distances;
+import dev.tidemark.index.search.query.Distances;
 import dev.tidemark.index.search.sort.SortColumn.Mode;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.GeoPoint;

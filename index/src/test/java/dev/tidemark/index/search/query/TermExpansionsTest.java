@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.SegmentCache;
-import dev.tidemark.index.search.cache.TermExpansions.SimilarTerm;
+import dev.tidemark.index.search.query.TermExpansions.SimilarTerm;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
