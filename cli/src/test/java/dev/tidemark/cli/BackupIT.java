@@ -180,6 +180,10 @@ class BackupIT {
         assertThat(runCommand(0, "status", "--url", getUrl())).contains("pending: [\"successor\"]");
         checkWritesHeld();
 
+        assertThat(send(HOME, "POST", "/offers/_delete_by_query", "{\"query\": {\"match_all\": {}}}")
+                        .describe())
+                .contains("429", "cluster_block_exception");
+
         assertThat(loadExport(0, "successor")).contains("home accepts writes again");
         assertThat(readCurrentView(REMOTE, "offers").seqNosById()).isEmpty();
         assertThat(cluster.execute(REMOTE, "PUT", "/market/_doc/new", "{}").has("_seq_no"))

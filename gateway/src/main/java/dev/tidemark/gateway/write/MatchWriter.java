@@ -2,6 +2,7 @@ package dev.tidemark.gateway.write;
 
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexCondition;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.HomeClient;
@@ -35,13 +36,16 @@ final class MatchWriter {
     }
 
     /**
-     * Fails unless {@code condition} holds in home's catalog. A search that leads to no write needs this, because its error or its lack of
-     * matches may be outdated too.
+     * Fails unless {@code condition} holds in home's catalog, and home accepts writes. A search that leads to no write needs this, because
+     * its error or its lack of matches may be outdated too.
      */
     CompletableFuture<Void> checkCondition(IndexCondition condition) {
         return home.callLeader(Lane.REQUEST, new GetCatalogRequest(), true, timeout)
                 .thenAcceptAsync(
                         response -> {
+                            if (response.catalog().writeHold() != null) {
+                                throw WriteHold.createRefusal();
+                            }
                             homeChecksConditions = response.catalog().supports(ClusterVersion.V0_4);
                             condition.findViolation(response.catalog()).ifPresent(violation -> {
                                 throw violation.toException();
