@@ -10,7 +10,11 @@
  *   - the point is at home's position, unless every index is lost.
  * Checked when the point passes the cutover: the new generation is current, or it is lost and another index is current.
  *
+ * With RESTORE, home restores index 0 after its deletion instead of the cutover. The point then never waits for that
+ * index's backfill, and passes the restore even if no other index exists.
+ *
  * Each flag removes one rule:
+ *   AWAIT_RESTORE            the point treats a restore as a cutover
  *   PLACEMENT_AWAITS_POINT   home moves a copy only when the point has reached the newest catalog
  *   CUTOVER_BLOCKS_ALL       the point never passes a cutover to a lost shard
  *   PASS_RESTORING           the point passes a cutover to a shard that is being restored
@@ -29,6 +33,11 @@ byte home_position, point, cutover_position, fault_count;
 #define ANY_CURRENT (copy[0] == CURRENT || copy[1] == CURRENT)
 #define CUTOVER_PENDING (cutover_position > point)
 
+#if defined(RESTORE) && !defined(AWAIT_RESTORE)
+#define PASSES_RESTORE CUTOVER_PENDING
+#else
+#define PASSES_RESTORE false
+#endif
 #if defined(CUTOVER_BLOCKS_ALL)
 #define CUTOVER_BLOCKS (copy[0] != CURRENT)
 #elif defined(PASS_RESTORING)
@@ -46,7 +55,7 @@ byte home_position, point, cutover_position, fault_count;
 #else
 #define MAY_PLACE(i) (copy[i] == DRAINED)
 #endif
-#define MAY_ADVANCE (point < home_position && HAS_HOLDER && !(CUTOVER_PENDING && CUTOVER_BLOCKS))
+#define MAY_ADVANCE (PASSES_RESTORE || (point < home_position && HAS_HOLDER && !(CUTOVER_PENDING && CUTOVER_BLOCKS)))
 #define HAS_STEP(i) (MAY_PLACE(i) || copy[i] == RESTORING)
 
 proctype Shard(byte i) {
@@ -69,10 +78,15 @@ init {
 #endif
   }
   do
+#ifdef RESTORE
+  :: d_step { cutover_position == 0 -> copy[0] = RESTORING; home_position++; cutover_position = home_position }
+  :: d_step { !MAY_ADVANCE -> assert(!CUTOVER_PENDING && (point == home_position || copy[1] != CURRENT)) }
+#else
   :: d_step { cutover_position == 0 && copy[0] == CURRENT -> home_position++; cutover_position = home_position }
+#endif
   :: d_step {
        MAY_ADVANCE ->
-       assert(!CUTOVER_PENDING || copy[0] == CURRENT || (IS_DOWN(0) && copy[1] == CURRENT));
+       assert(PASSES_RESTORE || !CUTOVER_PENDING || copy[0] == CURRENT || (IS_DOWN(0) && copy[1] == CURRENT));
        point = home_position
      }
   :: d_step {

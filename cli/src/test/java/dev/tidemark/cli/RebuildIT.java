@@ -5,13 +5,22 @@ import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.RestRequest;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Rebuilds while documents change. Tiny chunks make each backfill last many round trips. The first index is loaded
@@ -109,6 +118,83 @@ class RebuildIT {
         cluster.execute(HOME, "DELETE", "/unfit/_doc/odd-size", "");
         index.verifyRegions();
         index.changeDocumentsUntilCutover(1, List.of(HOME, REMOTE));
+    }
+
+    @Test
+    void restoresAnIndexThatWasDeletedDuringARebuild() throws IOException {
+        ModelIndex index = createIndex("restored");
+        index.changeDocuments(10);
+        String uuid = cluster.execute(HOME, "GET", "/_cat/indices/restored?format=json", "")
+                .requiredAt("/0/uuid")
+                .asString();
+        String pointId = cluster.execute(HOME, "POST", "/restored/_search/point_in_time?keep_alive=5m", "")
+                .required("pit_id")
+                .asString();
+        index.beginRebuild("{\"source\": \"home\", \"cutover\": \"manual\"}");
+        cluster.execute(HOME, "PUT", "/restored/_settings", "{\"index.deleted_retention\": \"2h\"}");
+        assertThat(fetchStatus("POST", "/_aliases", "{\"actions\": [{\"remove_index\": {\"index\": \"restored\"}}]}"))
+                .isEqualTo(400);
+        assertThat(fetchStatus("DELETE", "/restor*", "")).isEqualTo(400);
+        cluster.execute(REMOTE, "DELETE", "/restored", "");
+
+        JsonNode entry = cluster.execute(REMOTE, "GET", "/_deleted_indices", "")
+                .required("indices")
+                .valueStream()
+                .filter(candidate -> candidate.required("uuid").asString().equals(uuid))
+                .findFirst()
+                .orElseThrow();
+        assertThat(entry.required("index").asString()).isEqualTo("restored");
+        assertThat(Instant.parse(entry.required("expires_at").asString()))
+                .isEqualTo(
+                        Instant.parse(entry.required("deleted_at").asString()).plus(Duration.ofHours(2)))
+                .isAfter(Instant.now());
+        String path = "/_deleted_indices/" + uuid;
+        assertThat(fetchStatus("DELETE", "/_deleted_indices/*", "")).isEqualTo(404);
+        assertThat(fetchStatus("POST", path + "/_restore", "{\"name\": \"other\"}"))
+                .isEqualTo(400);
+        cluster.execute(REMOTE, "POST", path + "/_restore?timeout=0s&cluster_manager_timeout=1m", "");
+        index.changeDocuments(10);
+
+        for (String region : cluster.listRegions()) {
+            waitFor("the restore in " + region)
+                    .until(() -> cluster.execute(region, "GET", "/restored/_count", "")
+                                    .requiredAt("/_replication/generation")
+                                    .asInt()
+                            == 3);
+        }
+        index.verifyRegions();
+        assertThat(fetchStatus("POST", "/_search", "{\"pit\": {\"id\": \"" + pointId + "\"}}"))
+                .isEqualTo(404);
+        assertThat(fetchStatus("DELETE", path, "")).isEqualTo(404);
+    }
+
+    /** The search waits for a second, so the index is created long after its delete has reached the gateway. */
+    @Test
+    void pipelinedChangesApplyToTheIndexThatTheirConnectionHasCreated() throws IOException {
+        URI gateway = cluster.getProcesses()
+                .getEndpoints()
+                .regions()
+                .get(HOME)
+                .gateways()
+                .getFirst();
+        try (Socket socket = new Socket(gateway.getHost(), gateway.getPort())) {
+            String requests = Stream.of(
+                            "GET /pipelined/_count?min_watermark=" + 2 * BASE_SEQ_NO + "&freshness_timeout=1s",
+                            "PUT /pipelined",
+                            "DELETE /pipelined")
+                    .map(line -> line + " HTTP/1.1\r\nHost: localhost\r\n")
+                    .collect(Collectors.joining("\r\n", "", "Connection: close\r\n\r\n"));
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
+            String responses = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+            assertThat(responses).containsSubsequence("HTTP/1.1 412", "HTTP/1.1 200", "HTTP/1.1 200");
+        }
+    }
+
+    private static int fetchStatus(String method, String path, String body) throws IOException {
+        return cluster.getTarget(HOME)
+                .execute(RestRequest.create(method, path, body))
+                .status();
     }
 
     private static ModelIndex createIndex(String name) throws IOException {

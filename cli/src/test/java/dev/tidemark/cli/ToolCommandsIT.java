@@ -37,10 +37,14 @@ class ToolCommandsIT {
 
     /** The lag limit is generous because a test machine may be overloaded; every other check is exact. */
     @Test
-    void benchFindsNoViolationThroughRebuildOutageAndKill() {
+    void benchFindsNoViolationThroughRebuildOutageAndKill() throws IOException {
+        for (String method : List.of("PUT", "DELETE", "PUT")) {
+            cluster.execute(TestCluster.HOME, method, "/listings", "");
+        }
+        JsonNode deletedIndexes = cluster.execute(TestCluster.HOME, "GET", "/_deleted_indices", "");
         String output = runCommand(
                 0,
-                "bench --listings 2000 --write-rate 100 --search-rate 30 --check-ratio 1 --warm-up 2s --duration 20s"
+                "bench --replace-index --listings 2000 --write-rate 100 --search-rate 30 --check-ratio 1 --warm-up 2s --duration 20s"
                         + " --max-lag 100s --rebuild-at 1s --outage-at 8s --outage-duration 3s --kill leader@13s --restart-after 1s",
                 "--dir=" + cluster.getProcesses().getDirectory());
         JsonNode report = Json.MAPPER.readTree(output.lines().toList().getLast());
@@ -53,6 +57,9 @@ class ToolCommandsIT {
         assertThat(report.at("/outage/catch_up_s").isNumber()).isTrue();
         assertThat(report.at("/wan/us-west/live_bytes").asLong()).isPositive();
         cluster.getProcesses().awaitGreen(TestCluster.TIMEOUT);
+        assertThat(deletedIndexes.findValuesAsString("index")).contains("listings");
+        assertThat(cluster.execute(TestCluster.HOME, "GET", "/_deleted_indices", ""))
+                .isEqualTo(deletedIndexes);
     }
 
     @Test

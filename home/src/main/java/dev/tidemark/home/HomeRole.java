@@ -55,6 +55,7 @@ public final class HomeRole implements AutoCloseable {
     private final HomeChannel channel;
     private final DocumentStore store;
     private final StoreScrubber scrubber;
+    private final DiskSpaceMonitor diskSpaceMonitor;
     private final LeaderService leaderService;
     private final BackfillService backfillService;
     private final HomeVerifyService verifyService;
@@ -75,6 +76,9 @@ public final class HomeRole implements AutoCloseable {
                 this::syncChannel,
                 this::rejoinAfterCorruption);
         scrubber = new StoreScrubber(store, context.settings().get(HomeSettings.SCRUB_INTERVAL));
+        diskSpaceMonitor = new DiskSpaceMonitor(
+                directory.resolve(STORE_DIRECTORY).toFile(),
+                () -> store.getState().catalog());
         CommitTimeline timeline = new CommitTimeline(context.loop().getNanoTime());
         leaderService = new LeaderService(
                 context,
@@ -156,6 +160,7 @@ public final class HomeRole implements AutoCloseable {
     public void close() {
         log.join().close();
         scrubber.close();
+        diskSpaceMonitor.close();
         backfillService.close();
         verifyService.close();
         workers.shutdown();

@@ -56,6 +56,7 @@ public final class Layouts {
                 "number_of_shards", clusterSettings.get(CoreSettings.DEFAULT_SHARD_COUNT), 1, MAX_SHARD_COUNT);
         int replicaCount = readReplicaCount(reader, clusterSettings);
         boolean allowRecreate = DeletedIdPolicy.readPolicy(reader).explicitRecreate();
+        DeletedRetention.readRetention(reader);
         reader.getChoice(
                 "codec", "default", "lz4", "lucene_default", "best_compression", "zlib", "zstd", "zstd_no_dict");
         reader.findNode("sort");
@@ -92,10 +93,12 @@ public final class Layouts {
             changes.put("number_of_replicas", Integer.toString(readReplicaCount(reader, clusterSettings)));
         }
         DeletedIdPolicy.readPolicy(reader);
+        DeletedRetention.readRetention(reader);
         if (root.isEmpty() || !reader.listUnreadKeys().isEmpty()) {
-            throw ApiException.illegalArgument("expected [index.number_of_replicas], [index.allow_recreate] or "
-                    + "[index.skip_writes_to_deleted], got " + reader.listUnreadKeys()
-                    + "; other settings change only by a rebuild: POST /{index}/_rebuild");
+            throw ApiException.illegalArgument(
+                    "expected [index.number_of_replicas], [index.deleted_retention], [index.allow_recreate] or "
+                            + "[index.skip_writes_to_deleted], got " + reader.listUnreadKeys()
+                            + "; other settings change only by a rebuild: POST /{index}/_rebuild");
         }
         return changes.toString();
     }

@@ -122,12 +122,14 @@ final class CandidateSelector {
                         (tick.seqNo() < registerTick.seqNo() ? point : registerTick).catalogSeqNo())
                 .or(() -> catalogs.apply(point.catalogSeqNo()));
         boolean held = catalog.indexes().isEmpty();
+        boolean abstained = false;
         for (IndexMetadata index : catalog.indexes()) {
             Generation generation = index.getActiveGeneration(region);
-            boolean switching = pointCatalog
-                    .flatMap(served -> served.findIndex(index.id()))
-                    .map(served -> served.getActiveGeneration(region).number() != generation.number())
-                    .orElse(generation.publicNumber() > 1);
+            boolean switching = !isRestoredAfterPoint(index)
+                    && pointCatalog
+                            .flatMap(served -> served.findIndex(index.id()))
+                            .map(served -> served.getActiveGeneration(region).number() != generation.number())
+                            .orElse(generation.publicNumber() > 1);
             Vote vote = index.listShards(generation).stream()
                     .map(shard -> collectShardVote(index, shard, switching, tick, mayReturn))
                     .max(Comparator.naturalOrder())
@@ -136,20 +138,31 @@ final class CandidateSelector {
                 return vote;
             }
             held |= vote == Vote.HOLDS;
+            abstained |= vote == Vote.ABSTAINS;
         }
         // Deleting an index with a live replica keeps it fresh, and frees disk space that other indexes may lack.
         boolean deletesServedIndex = pointCatalog.stream()
                 .flatMap(served -> served.indexes().stream())
-                .filter(index -> catalog.findIndex(index.id()).isEmpty())
+                .filter(index -> catalog.findIndex(index.id())
+                        .filter(current ->
+                                current.restoreSeqNo() <= index.restoreSeqNo() || !isRestoredAfterPoint(current))
+                        .isEmpty())
                 .anyMatch(index -> liveReplicas.keySet().stream().anyMatch(shard -> shard.indexId() == index.id()));
-        return held || deletesServedIndex ? Vote.HOLDS : Vote.ABSTAINS;
+        boolean restoresIndex = !abstained && catalog.indexes().stream().anyMatch(this::isRestoredAfterPoint);
+        return held || deletesServedIndex || restoresIndex ? Vote.HOLDS : Vote.ABSTAINS;
+    }
+
+    /** The backfill of a restored index can take hours, in which other indexes must stay fresh. So its shards begin as lost ones. */
+    private boolean isRestoredAfterPoint(IndexMetadata index) {
+        return index.restoreSeqNo() > point.seqNo()
+                && index.getActiveGeneration(region).beginSeqNo() == index.restoreSeqNo();
     }
 
     private Vote collectShardVote(
             IndexMetadata index, ShardId shard, boolean switching, Tick tick, Predicate<String> mayReturn) {
         Generation generation = index.getActiveGeneration(region);
         List<String> placedNodes = generation.listReplicaNodes(region, shard.shardNumber());
-        boolean existsAtPoint = index.id() <= point.seqNo();
+        boolean existsAtPoint = index.getStartSeqNo() <= point.seqNo();
         boolean readAtPoint = existsAtPoint && !switching;
         boolean awaitedInCatchUp = catchingUp && !table.hasPassedShard(point, shard);
         Predicate<String> isReturning = node -> table.isLive(node) ? isReopening(node, shard) : mayReturn.test(node);
@@ -165,7 +178,7 @@ final class CandidateSelector {
                     : vote;
         }
         // I8: the point waits for each shard of a new generation that a live node is completing.
-        if ((!readAtPoint && isStarting(shard, generation))
+        if ((!readAtPoint && !isRestoredAfterPoint(index) && isStarting(shard, generation))
                 || (awaitedInCatchUp && existsAtPoint && placedNodes.stream().anyMatch(isReturning))) {
             return Vote.BLOCKS;
         }

@@ -8,6 +8,9 @@ import dev.tidemark.core.config.Topology;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the cluster settings that an operator changed at run time
  * @param clusterVersion the committed version; see {@link #supports}
  * @param writeHold null if home accepts writes. It needs no cluster version, because the backups of every release get it.
+ * @param deletedIndexes those that can be restored, in the order of their deletion
  */
 public record Catalog(
         long seqNo,
@@ -24,19 +28,21 @@ public record Catalog(
         List<IndexMetadata> indexes,
         Settings settings,
         ClusterVersion clusterVersion,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WriteHold writeHold) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WriteHold writeHold,
+        List<DeletedIndex> deletedIndexes) {
     /** The version of the files that hold a catalog: the document store, Raft entries, the channel's segments and the register. */
     public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, ClusterVersion.LATEST.getFormatVersion());
 
     public Catalog {
-        // Catalogs of release 0.3.0 and earlier lack the component.
+        // Catalogs of release 0.3.0 and earlier lack these components.
         clusterVersion = Objects.requireNonNullElse(clusterVersion, ClusterVersion.V0_3);
+        deletedIndexes = Objects.requireNonNullElse(deletedIndexes, List.of());
     }
 
     /** Returns a catalog of the latest cluster version that has no predecessor. A successor comes from the {@code with} methods, which keep the other components. */
     public static Catalog create(
             long seqNo, History history, Topology topology, List<IndexMetadata> indexes, Settings settings) {
-        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST, null);
+        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST, null, List.of());
     }
 
     /** Returns the catalog before the first record. */
@@ -50,35 +56,39 @@ public record Catalog(
     }
 
     public Catalog withSeqNo(long newSeqNo) {
-        return new Catalog(newSeqNo, history, topology, indexes, settings, clusterVersion, writeHold);
+        return new Catalog(newSeqNo, history, topology, indexes, settings, clusterVersion, writeHold, deletedIndexes);
     }
 
     public Catalog withHistory(History newHistory) {
-        return new Catalog(seqNo, newHistory, topology, indexes, settings, clusterVersion, writeHold);
+        return new Catalog(seqNo, newHistory, topology, indexes, settings, clusterVersion, writeHold, deletedIndexes);
     }
 
     public Catalog withTopology(Topology newTopology) {
-        return new Catalog(seqNo, history, newTopology, indexes, settings, clusterVersion, writeHold);
+        return new Catalog(seqNo, history, newTopology, indexes, settings, clusterVersion, writeHold, deletedIndexes);
     }
 
     public Catalog withIndexes(List<IndexMetadata> newIndexes) {
-        return new Catalog(seqNo, history, topology, newIndexes, settings, clusterVersion, writeHold);
+        return new Catalog(seqNo, history, topology, newIndexes, settings, clusterVersion, writeHold, deletedIndexes);
     }
 
     public Catalog withSettings(Settings newSettings) {
-        return new Catalog(seqNo, history, topology, indexes, newSettings, clusterVersion, writeHold);
+        return new Catalog(seqNo, history, topology, indexes, newSettings, clusterVersion, writeHold, deletedIndexes);
     }
 
     public Catalog withWriteHold(@Nullable WriteHold newWriteHold) {
-        return new Catalog(seqNo, history, topology, indexes, settings, clusterVersion, newWriteHold);
+        return new Catalog(seqNo, history, topology, indexes, settings, clusterVersion, newWriteHold, deletedIndexes);
     }
 
     public Catalog withClusterVersion(ClusterVersion newClusterVersion) {
-        return new Catalog(seqNo, history, topology, indexes, settings, newClusterVersion, writeHold);
+        return new Catalog(seqNo, history, topology, indexes, settings, newClusterVersion, writeHold, deletedIndexes);
+    }
+
+    public Catalog withDeletedIndexes(List<DeletedIndex> newDeletedIndexes) {
+        return new Catalog(seqNo, history, topology, indexes, settings, clusterVersion, writeHold, newDeletedIndexes);
     }
 
     public Catalog withoutIndexes() {
-        return withIndexes(List.of());
+        return withIndexes(List.of()).withDeletedIndexes(List.of());
     }
 
     /** Returns the catalog at {@code newSeqNo}, in which {@code replacement} replaces the index with its id. */
@@ -98,6 +108,30 @@ public record Catalog(
 
     public Optional<IndexMetadata> findIndex(long id) {
         return indexes.stream().filter(index -> index.id() == id).findFirst();
+    }
+
+    public Optional<DeletedIndex> findDeletedIndex(long id) {
+        return deletedIndexes.stream()
+                .filter(deleted -> deleted.index().id() == id)
+                .findFirst();
+    }
+
+    /** Returns the deleted index, or throws status 404. */
+    public DeletedIndex getDeletedIndex(String uuid) {
+        return deletedIndexes.stream()
+                .filter(deleted -> deleted.getUuid().equals(uuid))
+                .findFirst()
+                .orElseThrow(() -> new ApiException(
+                        404,
+                        "resource_not_found_exception",
+                        "no deleted index has the uuid [" + uuid + "]; see GET /_deleted_indices"));
+    }
+
+    /** Returns the ids of the indexes whose documents home stores, deleted or not. */
+    public Set<Long> collectStoredIndexIds() {
+        return Stream.concat(indexes.stream(), deletedIndexes.stream().map(DeletedIndex::index))
+                .map(IndexMetadata::id)
+                .collect(Collectors.toSet());
     }
 
     /** As {@link #getIndex}, but throws status 400 for an alias. */

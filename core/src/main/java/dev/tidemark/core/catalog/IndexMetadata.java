@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     rebuild, and the one that is retained for its rollback
  * @param activeGenerations by region: the generation that answers reads
  * @param aliases further names of the index, sorted
+ * @param restoreSeqNo the catalog record that last restored it after a deletion, or 0
  */
 public record IndexMetadata(
         long id,
@@ -24,7 +25,8 @@ public record IndexMetadata(
         Map<String, Integer> activeGenerations,
         @Nullable Rebuild rebuild,
         List<String> aliases,
-        ChangePositions changes) {
+        ChangePositions changes,
+        long restoreSeqNo) {
     public IndexMetadata {
         // A catalog of format version 2 lacks the component.
         aliases = Objects.requireNonNullElse(aliases, List.of());
@@ -39,12 +41,13 @@ public record IndexMetadata(
             List<Generation> generations,
             Map<String, Integer> activeGenerations,
             @Nullable Rebuild rebuild) {
-        this(id, name, generations, activeGenerations, rebuild, List.of(), ChangePositions.NONE);
+        this(id, name, generations, activeGenerations, rebuild, List.of(), ChangePositions.NONE, 0);
     }
 
     public IndexMetadata withGenerations(
             List<Generation> newGenerations, Map<String, Integer> newActiveGenerations, @Nullable Rebuild newRebuild) {
-        return new IndexMetadata(id, name, newGenerations, newActiveGenerations, newRebuild, aliases, changes);
+        return new IndexMetadata(
+                id, name, newGenerations, newActiveGenerations, newRebuild, aliases, changes, restoreSeqNo);
     }
 
     /** Returns this index with the aliases of the catalog at {@code seqNo}. */
@@ -59,11 +62,33 @@ public record IndexMetadata(
                 activeGenerations,
                 rebuild,
                 newAliases,
-                changes.recordAliases(changedAliases, seqNo));
+                changes.recordAliases(changedAliases, seqNo),
+                restoreSeqNo);
     }
 
     public IndexMetadata withChanges(ChangePositions newChanges) {
-        return new IndexMetadata(id, name, generations, activeGenerations, rebuild, aliases, newChanges);
+        return new IndexMetadata(id, name, generations, activeGenerations, rebuild, aliases, newChanges, restoreSeqNo);
+    }
+
+    /** Returns this index as the catalog at {@code seqNo} restores it. The restore counts as a write. */
+    public IndexMetadata withRestore(String newName, long seqNo) {
+        return new IndexMetadata(
+                id, newName, generations, activeGenerations, rebuild, aliases, changes.withWriteSeqNoBound(0), seqNo);
+    }
+
+    /** Returns the position since which the index has existed without interruption: that of its creation or its last restore. */
+    public long getStartSeqNo() {
+        return Math.max(id, restoreSeqNo);
+    }
+
+    /** Returns the identifier that clients see. A restore changes it, so that a delayed purge cannot apply to a later deletion. */
+    public String getUuid() {
+        return Long.toString(getStartSeqNo());
+    }
+
+    /** Returns the highest generation number that the index has used. */
+    public int getHighestGenerationNumber() {
+        return Math.max(getTargetGeneration().number(), rebuild == null ? 0 : rebuild.generation());
     }
 
     public Optional<Generation> findGeneration(int number) {

@@ -99,7 +99,7 @@ public final class CatRoutes {
                 .put("health", health)
                 .put("status", "open")
                 .put("index", index.name())
-                .put("uuid", Long.toString(index.id()))
+                .put("uuid", index.getUuid())
                 .put("pri", Integer.toString(layout.shardCount()))
                 .put("rep", Integer.toString(layout.replicaCount()))
                 .putNull("docs.count");

@@ -1,15 +1,23 @@
 package dev.tidemark.gateway.admin;
 
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.gateway.http.RequestArrival;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.protocol.home.CatalogResponse;
+import dev.tidemark.protocol.home.CreateIndexRequest;
+import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.RestoreIndexRequest;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Calls the leader on behalf of an administrative request, within that request's timeout. */
 public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Duration defaultTimeout) {
@@ -23,7 +31,8 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
 
     /** A client that has disconnected may go on to other changes, so its {@code change} is not sent any more. */
     CompletableFuture<CatalogResponse> callOnce(RestRequest request, CatalogChange change) {
-        return callOnce(request, change, changeSender.recordArrival(request.readSocketDelay()));
+        return callOnce(
+                request, change, changeSender.recordArrival(request.getArrival().readDelay()));
     }
 
     CompletableFuture<CatalogResponse> callOnce(
@@ -32,14 +41,50 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
         Long ifMaxSeqNo = request.getParameters().containsKey(MAX_SEQ_NO_PARAMETER)
                 ? request.getParameter(MAX_SEQ_NO_PARAMETER, Long::valueOf, 0L)
                 : null;
+        CatalogChangeSender.Arrival pipelinedArrival =
+                arrival.raiseKnownSeqNo(request.getArrival().getPrecedingChangeSeqNo(change.listTargetNames()));
         return request.confirmConnection()
-                .thenCompose(
-                        _ -> request.cancelOnDisconnect(changeSender.sendChange(change, timeout, arrival, ifMaxSeqNo)));
+                .thenCompose(_ -> request.cancelOnDisconnect(
+                        changeSender.sendChange(change, timeout, pipelinedArrival, ifMaxSeqNo)))
+                .thenApply(response -> {
+                    recordChange(request.getArrival(), change, response.catalog());
+                    return response;
+                });
+    }
+
+    /** Home has checked {@code change} against its own arrival, so its indexes are those that later requests of the pipeline mean. */
+    private static void recordChange(RequestArrival arrival, CatalogChange change, Catalog catalog) {
+        Stream<IndexMetadata> indexes = switch (change) {
+            case CreateIndexRequest creation -> catalog.findIndex(creation.indexName()).stream();
+            case RestoreIndexRequest _ -> Stream.of(findRestoredIndex(catalog));
+            default -> change.listTargetNames().stream().flatMap(name -> catalog.findIndex(name).stream());
+        };
+        indexes.flatMap(index -> Stream.concat(Stream.of(index.name()), index.aliases().stream()))
+                .forEach(name -> arrival.recordChange(name, catalog.seqNo()));
+    }
+
+    /** As {@link #callOnce}, after {@code check} has accepted home's catalog. For a change that a leader of an earlier release would misread. */
+    CompletableFuture<CatalogResponse> callOnceAfterCheck(
+            RestRequest request, CatalogChange change, Consumer<Catalog> check) {
+        CatalogChangeSender.Arrival arrival =
+                changeSender.recordArrival(request.getArrival().readDelay());
+        return callIdempotent(request, new GetCatalogRequest()).thenCompose(current -> {
+            check.accept(current.catalog());
+            return callOnce(request, change, arrival);
+        });
     }
 
     /** For reads only: a transmission may reach the leader after the response. */
     <R> CompletableFuture<R> callIdempotent(RestRequest request, Request<R> call) {
         return home.callLeader(Lane.CONTROL, call, true, getLeaderTimeout(request));
+    }
+
+    /** Returns the index that the record of {@code catalog} has restored. */
+    static IndexMetadata findRestoredIndex(Catalog catalog) {
+        return catalog.indexes().stream()
+                .filter(index -> index.restoreSeqNo() == catalog.seqNo())
+                .findFirst()
+                .orElseThrow();
     }
 
     private Duration getLeaderTimeout(RestRequest request) {

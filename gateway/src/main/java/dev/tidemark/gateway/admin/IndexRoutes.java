@@ -17,6 +17,7 @@ import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.mapping.DeletedRetention;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.access.Access;
@@ -73,6 +74,7 @@ public final class IndexRoutes {
 
     public List<Route> listRoutes() {
         List<Route> routes = new ArrayList<>(new AliasRoutes(home, this).listRoutes());
+        routes.addAll(new DeletedIndexRoutes(home, this).listRoutes());
         routes.addAll(List.of(
                 Route.of(
                                 "PUT /{index}",
@@ -139,18 +141,23 @@ public final class IndexRoutes {
         });
     }
 
-    /** The index exists once home has answered; {@code shards_acknowledged} tells whether this region serves it. */
     private CompletableFuture<RestResponse> createIndex(RestRequest request) {
         String indexName = request.getPathVariable("{index}");
         Duration timeout = home.getTimeout(request);
         request.parseBodyObject();
         return home.callOnce(request, new CreateIndexRequest(indexName, request.getBody()))
-                .thenCompose(created -> request.cancelOnDisconnect(waiter.awaitSearchable(
-                                indexName,
-                                created.tickSeqNo(),
-                                created.catalog().history().getLastEpochId(),
-                                timeout))
-                        .handle((_, failure) -> failure == null))
+                .thenCompose(created -> awaitNewIndex(request, indexName, created, timeout));
+    }
+
+    /** The index exists once home has answered; {@code shards_acknowledged} tells whether this region serves it. */
+    CompletableFuture<RestResponse> awaitNewIndex(
+            RestRequest request, String indexName, CatalogResponse created, Duration timeout) {
+        return request.cancelOnDisconnect(waiter.awaitSearchable(
+                        indexName,
+                        created.tickSeqNo(),
+                        created.catalog().history().getLastEpochId(),
+                        timeout))
+                .handle((_, failure) -> failure == null)
                 .thenApply(visible -> RestResponse.ofJson(
                         200,
                         Json.MAPPER
@@ -161,12 +168,13 @@ public final class IndexRoutes {
     }
 
     private CompletableFuture<RestResponse> updateSettings(RestRequest request) {
-        return home.callOnce(
-                        request,
-                        new UpdateIndexSettingsRequest(
-                                request.getIndexName(),
-                                Layouts.parseSettingChanges(request.parseBodyObject(), settings)))
-                .thenApply(_ -> RestResponse.ofAcknowledgement());
+        var change = new UpdateIndexSettingsRequest(
+                request.getIndexName(), Layouts.parseSettingChanges(request.parseBodyObject(), settings));
+        CompletableFuture<CatalogResponse> response = DeletedRetention.isSetIn(change.changesJson())
+                ? home.callOnceAfterCheck(
+                        request, change, catalog -> DeletedRetention.checkSupported(change.changesJson(), catalog))
+                : home.callOnce(request, change);
+        return response.thenApply(_ -> RestResponse.ofAcknowledgement());
     }
 
     private CompletableFuture<RestResponse> deleteIndex(RestRequest request) {

@@ -28,7 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code PUT /{index}/_mapping}, which adds fields by a rebuild. It is acknowledged once this region serves them. */
 record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, Executor workers) {
     CompletableFuture<RestResponse> addMappings(RestRequest request) {
-        CatalogChangeSender.Arrival arrival = home.changeSender().recordArrival(request.readSocketDelay());
+        CatalogChangeSender.Arrival arrival =
+                home.changeSender().recordArrival(request.getArrival().readDelay());
         ObjectNode additions = request.parseBodyObject();
         Duration timeout = home.getTimeout(request);
         return home.callIdempotent(request, new GetCatalogRequest())

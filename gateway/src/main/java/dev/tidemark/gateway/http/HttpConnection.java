@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.protocol.access.Access;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -51,6 +53,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final HttpExchange.Environment environment;
     private final Timeouts timeouts;
     private final HttpMetrics metrics;
+    private final PauseDetector pauseDetector;
+    private final Map<String, Long> changeSeqNosByIndexName = new ConcurrentHashMap<>();
     private final ArrayDeque<HttpExchange> exchanges = new ArrayDeque<>(2);
 
     /** The exchange whose body is arriving. It may already have been answered with a rejection. */
@@ -68,7 +72,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             HttpExchange.Environment environment,
             Timeouts timeouts,
             HttpMetrics metrics,
+            PauseDetector pauseDetector,
             BooleanSupplier serverStopping) {
+        this.pauseDetector = pauseDetector;
         this.serverStopping = serverStopping;
         this.environment = environment;
         this.timeouts = timeouts;
@@ -112,7 +118,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         if (message instanceof HttpRequest head) {
-            HttpExchange opened = new HttpExchange(environment, head, context.channel());
+            HttpExchange previous = exchanges.peekLast();
+            if (previous != null && previous.getAccess() == Access.ADMIN) {
+                // The kernel dates only the last bytes in the socket, which may be those of this later request.
+                previous.getArrival().lowerNanoTime(pauseDetector.readEarliestArrivalNanos());
+            }
+            HttpExchange opened = new HttpExchange(environment, head, context.channel(), changeSeqNosByIndexName);
             receiving = opened;
             authenticated |= opened.isAuthenticated();
             exchanges.add(opened);
@@ -132,7 +143,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             exchange.receiveContent(content.content(), message instanceof LastHttpContent);
             receiving = exchange.isReceived() ? null : exchange;
         }
-        advanceExchanges(context);
+        if (exchange.isReceived() && exchange.getAccess() == Access.ADMIN) {
+            // Its arrival is final once the rest of this read has been decoded.
+            context.executor().execute(() -> advanceExchanges(context));
+        } else {
+            advanceExchanges(context);
+        }
     }
 
     private void advanceExchanges(ChannelHandlerContext context) {
@@ -175,7 +191,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     exchange.releaseBudget();
                     if (!keepAlive || !result.isSuccess()) {
                         closeConnection(context, result.isSuccess() && !exchange.isReceived());
-                    } else if (!exchanges.isEmpty()) {
+                    } else if (exchanges.isEmpty()) {
+                        changeSeqNosByIndexName.clear();
+                    } else {
                         context.executor().execute(() -> advanceExchanges(context));
                     }
                 });

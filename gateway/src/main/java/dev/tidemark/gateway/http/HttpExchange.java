@@ -2,6 +2,7 @@ package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.protocol.access.Access;
+import dev.tidemark.transport.netty.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -9,6 +10,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +60,7 @@ final class HttpExchange {
     private final Environment environment;
     private final HttpRequest head;
     private final Channel channel;
+    private final RequestArrival arrival;
     private final AtomicReference<Duration> filterTimeout;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<RestResponse> response = new CompletableFuture<>();
@@ -71,7 +74,9 @@ final class HttpExchange {
     private boolean received;
     private boolean authenticated;
 
-    HttpExchange(Environment environment, HttpRequest head, Channel channel) {
+    HttpExchange(
+            Environment environment, HttpRequest head, Channel channel, Map<String, Long> changeSeqNosByIndexName) {
+        arrival = new RequestArrival(startNanos, changeSeqNosByIndexName);
         this.channel = channel;
         this.environment = environment;
         this.head = head;
@@ -125,6 +130,10 @@ final class HttpExchange {
         return exclusive;
     }
 
+    RequestArrival getArrival() {
+        return arrival;
+    }
+
     long getStartNanos() {
         return startNanos;
     }
@@ -149,6 +158,10 @@ final class HttpExchange {
     void receiveContent(ByteBuf chunk, boolean last) {
         receivedBytes += chunk.readableBytes();
         received = last;
+        if (last && access == Access.ADMIN) {
+            arrival.setNanoTime(
+                    System.nanoTime() - Sockets.readTimeSinceReceive(channel).toNanos());
+        }
         try {
             if (admission != null) {
                 admission.body().appendBytes(chunk);
@@ -287,6 +300,7 @@ final class HttpExchange {
                 admitted.reservation(),
                 disconnection,
                 channel,
+                arrival,
                 filterTimeout);
         return admitted.route().handler().handleRequest(request);
     }

@@ -23,12 +23,16 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -48,6 +52,7 @@ public final class HttpServer implements AutoCloseable {
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final EventLoopGroup ioThreads;
+    private final Map<EventExecutor, PauseDetector> pauseDetectors = new HashMap<>();
 
     /** An overloaded I/O thread would accept connections so late that their clients have already given up. */
     private final EventLoopGroup acceptorThread;
@@ -106,6 +111,7 @@ public final class HttpServer implements AutoCloseable {
         Gauge.builder("tidemark.http.inflight.bytes", budget::getUsedBytes).register(registry);
         ioThreads = Sockets.createEventLoopGroup(
                 "http-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+        ioThreads.forEach(ioThread -> pauseDetectors.put(ioThread, new PauseDetector(ioThread)));
         acceptorThread = Sockets.createEventLoopGroup("http-acceptor", 1);
         port = bindSocket(address);
         if (sslContext != null) {
@@ -151,6 +157,7 @@ public final class HttpServer implements AutoCloseable {
             channel.pipeline().addLast(new TlsDetector(sslContext));
         }
         connections.add(channel);
+        PauseDetector pauseDetector = Objects.requireNonNull(pauseDetectors.get(channel.eventLoop()));
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEADER_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
@@ -159,7 +166,7 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         new HttpRequestDecoder(decoderConfig),
                         new HttpResponseEncoder(),
-                        new HttpConnection(environment, timeouts, metrics, () -> stopping));
+                        new HttpConnection(environment, timeouts, metrics, pauseDetector, () -> stopping));
     }
 
     public int getPort() {

@@ -4,7 +4,6 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Units;
 import dev.tidemark.protocol.access.Access;
-import dev.tidemark.transport.netty.Sockets;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
 import java.time.Duration;
@@ -32,6 +31,7 @@ public final class RestRequest {
     private final RequestBudget.Reservation reservation;
     private final CompletableFuture<Void> disconnection;
     private final Channel channel;
+    private final RequestArrival arrival;
     private final AtomicReference<Duration> filterTimeout;
 
     RestRequest(
@@ -43,6 +43,7 @@ public final class RestRequest {
             RequestBudget.Reservation reservation,
             CompletableFuture<Void> disconnection,
             Channel channel,
+            RequestArrival arrival,
             AtomicReference<Duration> filterTimeout) {
         this.filterTimeout = filterTimeout;
         this.accessControl = accessControl;
@@ -53,6 +54,7 @@ public final class RestRequest {
         this.reservation = reservation;
         this.disconnection = disconnection;
         this.channel = channel;
+        this.arrival = arrival;
     }
 
     /** Returns the value of a path variable of the route, such as {@code "{id}"}, or null if the route lacks it. */
@@ -221,12 +223,8 @@ public final class RestRequest {
         });
     }
 
-    /**
-     * Returns the time since the request reached its socket, which includes a pause of this process. For a pipelined request it starts at the
-     * previous response, whose effect the client expects it to see.
-     */
-    public Duration readSocketDelay() {
-        return Sockets.readIdleDuration(channel);
+    public RequestArrival getArrival() {
+        return arrival;
     }
 
     /** Sets the time within which {@code filter_path} must be applied to the response. */

@@ -66,13 +66,19 @@ class HttpServerTest {
             CompletableFuture<RestResponse> resumed = new CompletableFuture<>();
             heldResponses.add(resumed);
             RestResponse response = resumed.join();
-            socketDelays.add(request.readSocketDelay());
+            socketDelays.add(request.getArrival().readDelay());
             return request.confirmConnection()
                     .whenComplete((_, failure) -> confirmations.add(failure == null))
                     .thenApply(_ -> response);
         };
         List<Route> routes = List.of(
                 Route.of("POST /_confirm", Access.WRITE, Set.of(), confirm),
+                Route.of(
+                        "DELETE /{index}",
+                        Access.ADMIN,
+                        Set.of(),
+                        request -> CompletableFuture.completedFuture(createResponse(
+                                Long.toString(request.getArrival().readDelay().toMillis())))),
                 Route.of("POST /_echo", Access.READ, Set.of(), echoBody).withBody(),
                 Route.of(
                                 "POST /_parse",
@@ -164,6 +170,24 @@ class HttpServerTest {
         resumed.complete(createResponse("1"));
 
         assertThat(socketDelays.take()).isGreaterThan(Duration.ofMillis(200));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
+    void measuresTheDelayOfAPipelinedRequestWhileTheIoThreadIsBlocked(boolean sendsLaterRequest) throws Exception {
+        startServer(Map.of());
+        connection.sendRequest("POST /_confirm", "");
+        CompletableFuture<RestResponse> resumed = heldResponses.take();
+        connection.sendRequest("DELETE /a", "");
+        Thread.sleep(600);
+        if (sendsLaterRequest) {
+            connection.sendRequest("GET /a/_doc/1", "");
+        }
+        resumed.complete(createResponse("1"));
+        connection.readResponse();
+
+        assertThat(Long.parseLong(connection.readResponse().getText())).isGreaterThan(400);
     }
 
     private double readGauge(String name) {

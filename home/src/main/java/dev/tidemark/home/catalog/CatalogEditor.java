@@ -2,6 +2,7 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
@@ -54,8 +55,14 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         return putIndex(new IndexMetadata(seqNo, name, List.of(generation), activeGenerations, null));
     }
 
-    public Catalog deleteIndex(String name) {
+    /** Drops the index with its documents. A client's request goes through {@link DeletedIndexEditor#deleteIndex}. */
+    Catalog dropIndex(String name) {
         return replaceIndexes(streamOtherIndexes(catalog.getConcreteIndex(name).id()));
+    }
+
+    /** Adds {@code index} with generations from {@code firstNumber} on, by the rules of {@link #replaceGenerations}. */
+    Catalog addRestoredIndex(IndexMetadata index, int firstNumber) {
+        return putIndex(renumberGenerations(settleRebuild(index), firstNumber));
     }
 
     public Catalog updateSettings(Map<String, String> values, List<String> removedKeys) {
@@ -95,7 +102,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         int number = (index.rebuild() == null ? targetNumber : index.rebuild().generation()) + 1;
         List<Generation> generations = new ArrayList<>(index.generations());
         // The generation that it replaces must not count as load, or the cutover would be followed by moves.
-        generations.add(new CatalogEditor(deleteIndex(index.name()), seqNo, replicaCountsByRegion)
+        generations.add(new CatalogEditor(dropIndex(index.name()), seqNo, replicaCountsByRegion)
                 .createGeneration(number, layout, options.source()));
         boolean retains = options.manualCutover() || options.keepPrevious().isPositive();
         int previousNumber = heldRegions.isEmpty()
@@ -315,12 +322,16 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     public Catalog replaceGenerations(int highestNumber) {
         int number = SKIPPED_GENERATION_COUNT
                 + catalog.indexes().stream()
-                        .mapToInt(index -> Math.max(
-                                index.getTargetGeneration().number(),
-                                index.rebuild() == null ? 0 : index.rebuild().generation()))
+                        .mapToInt(IndexMetadata::getHighestGenerationNumber)
                         .reduce(highestNumber, Math::max);
+        // The lost history may have restored a deleted index.
+        List<DeletedIndex> deletedIndexes = catalog.deletedIndexes().stream()
+                .map(deleted -> deleted.withHighestGenerationNumber(
+                        Math.max(number, deleted.highestGenerationNumber() + SKIPPED_GENERATION_COUNT)))
+                .toList();
         return replaceIndexes(
-                catalog.indexes().stream().map(index -> renumberGenerations(settleRebuild(index), number)));
+                        catalog.indexes().stream().map(index -> renumberGenerations(settleRebuild(index), number)))
+                .withDeletedIndexes(deletedIndexes);
     }
 
     /** Ends the waits of a rebuild that a backfill of every generation makes needless. A new region joins the oldest layout. */

@@ -52,6 +52,12 @@ public final class CommitTimeline {
                 : nanoTime - getSample(index).nanoTime();
     }
 
+    /** Returns a time, at most {@code nanoTime}, by which the record at {@code seqNo} had been applied. Before the samples, that of the first. */
+    public synchronized long getAppliedByNanos(long seqNo, long nanoTime) {
+        long index = findSampleAfter(seqNo - 1);
+        return index == endIndex ? nanoTime : getSample(index).nanoTime();
+    }
+
     /** Returns the total cost through {@code seqNo}, from an arbitrary origin. A record before the samples costs 1. */
     public synchronized double getTotalCost(long seqNo) {
         long index = findSampleAfter(seqNo);

@@ -13,7 +13,6 @@ import dev.tidemark.protocol.home.CatalogChangeRequest;
 import dev.tidemark.protocol.home.CatalogChangeRequest.Result;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.LeaderTimestamp;
-import dev.tidemark.protocol.home.UpdateAliasesRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -119,17 +118,9 @@ final class CatalogChangeSequencer {
             throw ApiException.unavailable(
                     "the outcome is unknown: the leader of the home log lacks the receipts of the change's earlier attempts");
         }
-        List<String> indexNames = switch (request.change()) {
-            case CatalogChange.OfIndex change -> List.of(change.indexName());
-            case UpdateAliasesRequest change ->
-                change.actions().stream()
-                        .map(action -> action.indexName().equals("*") ? action.alias() : action.indexName())
-                        .toList();
-            default -> List.of();
-        };
-        for (String name : indexNames) {
+        for (String name : request.change().listTargetNames()) {
             proposer.getCatalog().findIndex(name).ifPresent(index -> {
-                checkCreatedBefore(request, index.id(), "index [" + index.name() + "]");
+                checkCreatedBefore(request, index.getStartSeqNo(), "index [" + index.name() + "]");
                 if (request.change() instanceof CatalogChange.OfRebuild && index.rebuild() != null) {
                     checkCreatedBefore(
                             request,
@@ -162,11 +153,11 @@ final class CatalogChangeSequencer {
     private void checkCreatedBefore(CatalogChangeRequest request, long creationSeqNo, String subject) {
         long nowNanos = term.loop().getNanoTime();
         if (creationSeqNo > request.knownSeqNo()
-                && timeline.getBacklogAgeNanos(creationSeqNo - 1, nowNanos) < nowNanos - request.arrivalNanos()) {
+                && timeline.getAppliedByNanos(creationSeqNo, nowNanos) - request.arrivalNanos() > 0) {
             throw new ApiException(
                     409,
                     "concurrent_change_exception",
-                    subject + " was created after this request was sent; nothing has changed");
+                    subject + " may have been created after this request was sent; nothing has changed");
         }
     }
 

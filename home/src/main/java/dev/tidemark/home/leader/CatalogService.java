@@ -15,6 +15,7 @@ import dev.tidemark.home.catalog.IndexDefinitions;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
+import dev.tidemark.mapping.DeletedRetention;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogResponse;
@@ -40,6 +41,8 @@ final class CatalogService {
 
     private static final int MAX_PENDING_CHANGE_COUNT = 16;
     private static final int MAX_ENTRY_CATALOG_BYTES = ReplicatedLog.MAX_PAYLOAD_BYTES * 3 / 4;
+
+    private static final String PURGE_ADVICE = "; purge deleted indexes with DELETE /_deleted_indices/{uuid}";
 
     private final LeaderTerm term;
     private final Proposer proposer;
@@ -75,8 +78,11 @@ final class CatalogService {
             ObjectNode body = IndexDefinitions.parseBody(request.body());
             List<UpdateAliasesRequest.Action> aliases = UpdateAliasesRequest.extractAliases(name, body);
             Layout layout = Layouts.parseLayout(body, null, term.settings());
-            return editor ->
-                    checkSize(AliasEditor.applyActions(editor.createIndex(name, layout), editor.seqNo(), aliases));
+            return editor -> {
+                DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
+                checkDeletedSize(editor.catalog());
+                return checkSize(AliasEditor.applyActions(editor.createIndex(name, layout), editor.seqNo(), aliases));
+            };
         });
     }
 
@@ -96,6 +102,7 @@ final class CatalogService {
                     throw new ApiException(
                             409, "rebuild_conflict_exception", "index [" + name + "] changed concurrently");
                 }
+                DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
                 return checkSize(editor.beginRebuild(name, layout, options, regionReachable));
             };
         });
@@ -144,8 +151,9 @@ final class CatalogService {
         if (requestId != null
                 && countBytes(next) > MAX_ENTRY_CATALOG_BYTES
                 && countBytes(next) > countBytes(proposer.getCatalog())) {
-            return failWhenConfirmed(ApiException.illegalArgument(
-                    "the catalog would have more than " + MAX_ENTRY_CATALOG_BYTES + " bytes"));
+            return failWhenConfirmed(
+                    ApiException.illegalArgument("the catalog would have more than " + MAX_ENTRY_CATALOG_BYTES
+                            + " bytes" + (next.deletedIndexes().isEmpty() ? "" : PURGE_ADVICE)));
         }
         pendingChangeCount++;
         return proposer.proposeCatalog(next, requestId).handle((_, failure) -> {
@@ -168,7 +176,7 @@ final class CatalogService {
     }
 
     /** A catalog that exhausts a node's memory would do so again after every restart. */
-    private Catalog checkSize(Catalog catalog) {
+    Catalog checkSize(Catalog catalog) {
         int maxReplicaCount = term.settings().get(HomeSettings.MAX_REPLICAS_PER_NODE);
         Map<String, Integer> replicaCounts = new HashMap<>();
         catalog.indexes().stream()
@@ -183,7 +191,7 @@ final class CatalogService {
                     }
                 });
         // Only the target generations count, or an index with over half of the limit could not be rebuilt.
-        int byteCount = countBytes(catalog)
+        int byteCount = countBytes(catalog.withDeletedIndexes(List.of()))
                 - catalog.indexes().stream()
                         .flatMap(
                                 index -> index.generations().reversed().stream().skip(1))
@@ -194,6 +202,17 @@ final class CatalogService {
                     + " bytes, over the limit of " + IndexDefinitions.MAX_CATALOG_BYTES);
         }
         return catalog;
+    }
+
+    /** Only a creation is refused, because a deletion must neither fail nor purge another index early. */
+    private static void checkDeletedSize(Catalog catalog) {
+        int byteCount = catalog.deletedIndexes().stream()
+                .mapToInt(CatalogService::countBytes)
+                .sum();
+        if (byteCount > IndexDefinitions.MAX_CATALOG_BYTES) {
+            throw ApiException.illegalArgument("the definitions of the deleted indexes have " + byteCount
+                    + " bytes, over the limit of " + IndexDefinitions.MAX_CATALOG_BYTES + PURGE_ADVICE);
+        }
     }
 
     private static int countBytes(Record value) {

@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.DeletedIndexEditor;
 import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.catalog.RollbackCheck;
 import dev.tidemark.home.catalog.WriteHoldEditor;
@@ -33,6 +34,7 @@ import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
+import dev.tidemark.protocol.home.PurgeIndexRequest;
 import dev.tidemark.protocol.home.RebuildStatus;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
 import dev.tidemark.protocol.home.ReleaseGenerationRequest;
@@ -41,6 +43,7 @@ import dev.tidemark.protocol.home.RemoveNodeRequest;
 import dev.tidemark.protocol.home.RemoveRegionRequest;
 import dev.tidemark.protocol.home.ReplicationStatus;
 import dev.tidemark.protocol.home.ReseedRequest;
+import dev.tidemark.protocol.home.RestoreIndexRequest;
 import dev.tidemark.protocol.home.RollBackRebuildRequest;
 import dev.tidemark.protocol.home.RollBackRegionRequest;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
@@ -54,6 +57,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -78,6 +82,7 @@ final class Leader {
     private final LostHistoryGuard lostHistoryGuard;
     private final RebuildMonitor rebuilds;
     private final MembershipMonitor membership;
+    private final DeletedIndexExpiry expiry;
     private final CatalogService catalogService;
     private final CatalogChangeSequencer changeSequencer;
     private final int maxReplicaCount;
@@ -98,6 +103,7 @@ final class Leader {
         lostHistoryGuard = new LostHistoryGuard(proposer, regions, term.mayHaveLostHistory() ? clockSeqNo : () -> 0);
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
         membership = new MembershipMonitor(term, regions);
+        expiry = new DeletedIndexExpiry(term.loop());
         catalogService = new CatalogService(term, proposer, regions::isReachable);
         changeSequencer = new CatalogChangeSequencer(term, proposer, catalogService, timeline);
         maxReplicaCount = term.settings().get(HomeSettings.MAX_REPLICAS_PER_NODE);
@@ -170,7 +176,14 @@ final class Leader {
         return switch (change) {
             case CreateIndexRequest request -> catalogService.prepareCreation(request);
             case BeginRebuildRequest request -> catalogService.prepareRebuild(request);
-            case DeleteIndexRequest(String name) -> completedFuture(editor -> editor.deleteIndex(name));
+            case DeleteIndexRequest(String name) ->
+                completedFuture(editor -> new DeletedIndexEditor(editor)
+                        .deleteIndex(name, TimeUnit.MICROSECONDS.toMillis(clockSeqNo.getAsLong())));
+            case RestoreIndexRequest request ->
+                completedFuture(editor -> catalogService.checkSize(
+                        new DeletedIndexEditor(editor).restoreIndex(request.uuid(), request.newName())));
+            case PurgeIndexRequest(String uuid) ->
+                completedFuture(editor -> new DeletedIndexEditor(editor).purgeIndex(uuid));
             case AbortRebuildRequest(String name) -> completedFuture(editor -> editor.abortRebuild(name));
             case RollBackRebuildRequest(String name, boolean confirmed) ->
                 completedFuture(editor -> new RollbackCheck(name, null, confirmed)
@@ -209,6 +222,13 @@ final class Leader {
             MembershipEditor membershipEditor = new MembershipEditor(editor);
             return membershipEditor.checkReplicasPerNode(change.apply(membershipEditor), maxReplicaCount);
         });
+    }
+
+    void expireDeletedIndexes() {
+        Catalog next = expiry.planCatalog(catalogService.createEditor());
+        if (next.seqNo() != proposer.getCatalog().seqNo()) {
+            var _ = catalogService.commitCatalog(next, null);
+        }
     }
 
     void acceptReport(RegionStatus status) {

@@ -81,6 +81,9 @@ public final class LeaderService {
             Leader current = leader;
             reporter.publishSnapshot(
                     current == null ? ClusterReporter.Snapshot.createEmpty(false) : current.createSnapshot());
+            if (current != null) {
+                current.expireDeletedIndexes();
+            }
         });
         loop.schedulePeriodically(TERM_POLL_INTERVAL, () -> {
             if (lastTerm != null && lastTerm.log().hasTermEnded(lastTerm.term())) {

@@ -178,7 +178,7 @@ public final class Proposer {
     public long getWriteSeqNoBound(IndexMetadata index) {
         long storedSeqNo = index.changes().writeSeqNoBound();
         return lastWriteSeqNosByIndexId.getOrDefault(
-                index.id(), storedSeqNo > 0 ? storedSeqNo : Math.max(index.id(), inheritedSeqNo));
+                index.id(), storedSeqNo > 0 ? storedSeqNo : Math.max(index.getStartSeqNo(), inheritedSeqNo));
     }
 
     /** Reads the leader's clock. A sender may learn the timestamp only after {@link #awaitEpochCommit}. */

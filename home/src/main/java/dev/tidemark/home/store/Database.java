@@ -5,16 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.consensus.LogPosition;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -58,10 +59,11 @@ final class Database implements AutoCloseable {
     private final ColumnFamilyHandle sources;
     private final SourceDictionaries dictionaries;
     private final ReceiptRows receiptRows;
+    private final RangeCompactor compactor;
 
     /**
      * Only the writer fills it, after each write batch and before that batch counts as readable. So a cached row is at
-     * most one unfinished write behind RocksDB. Rows of a deleted index stay until they are evicted; no write reads
+     * most one unfinished write behind RocksDB. Rows of a purged index stay until they are evicted; no write reads
      * them, because index ids never repeat.
      */
     private final RowCache rowCache;
@@ -87,6 +89,7 @@ final class Database implements AutoCloseable {
         sources = families.get(2);
         dictionaries = new SourceDictionaries(db, sources, options.write);
         receiptRows = new ReceiptRows(db);
+        compactor = new RangeCompactor(db, List.of(metadata, sources));
         rowCache = new RowCache(options.rowCacheBytes);
         sourceCache = new SourceCache(options.sourceCacheBytes);
     }
@@ -216,12 +219,13 @@ final class Database implements AutoCloseable {
     /** Applies {@code updates}, which follow {@code previous}, in one atomic write. */
     void writeUpdates(AppliedState previous, EncodedUpdates updates) throws RocksDBException {
         AppliedState state = updates.state();
+        Set<Long> purgedIndexIds = new HashSet<>();
         try (WriteBatch batch = new WriteBatch(updates.writeBatch())) {
-            // No record of an index follows its deletion, so the deletions may follow all documents.
+            // No record of an index follows its purge, so the purges may follow all documents.
             Catalog catalog = previous.catalog();
             for (Catalog next : updates.catalogs()) {
                 if (next.seqNo() != catalog.seqNo() || previous.position().equals(LogPosition.NONE)) {
-                    addCatalog(batch, catalog, next);
+                    purgedIndexIds.addAll(addCatalog(batch, catalog, next));
                 }
                 catalog = next;
             }
@@ -240,6 +244,7 @@ final class Database implements AutoCloseable {
             batch.put(PROGRESS_KEY, Json.BINARY_MAPPER.writeValueAsBytes(progress));
             db.write(options.write, batch);
         }
+        purgedIndexIds.forEach(compactor::scheduleCompaction);
         for (EncodedUpdates.Change change : updates.changes()) {
             rowCache.putValue(change.key(), change.metadata());
         }
@@ -248,17 +253,19 @@ final class Database implements AutoCloseable {
         }
     }
 
-    private void addCatalog(WriteBatch batch, Catalog previous, Catalog catalog) throws RocksDBException {
+    /** Returns the ids of the indexes whose rows {@code catalog} drops. */
+    private Set<Long> addCatalog(WriteBatch batch, Catalog previous, Catalog catalog) throws RocksDBException {
         batch.put(CATALOG_KEY, Json.BINARY_MAPPER.writeValueAsBytes(catalog));
-        for (IndexMetadata index : previous.indexes()) {
-            if (catalog.findIndex(index.id()).isEmpty()) {
-                byte[] start = DocumentKey.encodeBound(index.id(), 0);
-                byte[] end = DocumentKey.encodeBound(index.id(), HashRange.HASH_COUNT);
-                batch.deleteRange(metadata, start, end);
-                batch.deleteRange(sources, start, end);
-                dictionaries.deleteDictionary(batch, index.id());
-            }
+        Set<Long> purgedIndexIds = new HashSet<>(previous.collectStoredIndexIds());
+        purgedIndexIds.removeAll(catalog.collectStoredIndexIds());
+        for (long indexId : purgedIndexIds) {
+            byte[] start = DocumentKey.encodeBound(indexId, 0);
+            byte[] end = DocumentKey.encodeBound(indexId, HashRange.HASH_COUNT);
+            batch.deleteRange(metadata, start, end);
+            batch.deleteRange(sources, start, end);
+            dictionaries.deleteDictionary(batch, indexId);
         }
+        return purgedIndexIds;
     }
 
     /** Scans one snapshot, which lives only for this call. Returns empty if it precedes {@code minimumSeqNo}. */
@@ -322,6 +329,7 @@ final class Database implements AutoCloseable {
 
     @Override
     public void close() {
+        compactor.close();
         db.cancelAllBackgroundWork(true);
         families.forEach(ColumnFamilyHandle::close);
         db.close();

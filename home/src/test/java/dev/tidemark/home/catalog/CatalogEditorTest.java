@@ -61,7 +61,7 @@ class CatalogEditorTest {
                 .hasMessageContaining("already exists");
 
         Catalog recreated =
-                createEditor(createEditor(created).deleteIndex("items")).createIndex("items", SINGLE_COPY);
+                createEditor(createEditor(created).dropIndex("items")).createIndex("items", SINGLE_COPY);
         assertThat(recreated.getIndex("items").id())
                 .isEqualTo(recreated.seqNo())
                 .isGreaterThan(created.seqNo());
@@ -80,7 +80,7 @@ class CatalogEditorTest {
                 .hasMessageContaining("already names an index");
         assertThatThrownBy(() -> createEditor(aliased).createIndex("live", SINGLE_COPY))
                 .hasMessageContaining("already exists");
-        assertThatThrownBy(() -> createEditor(aliased).deleteIndex("live")).hasMessageContaining("is an alias");
+        assertThatThrownBy(() -> createEditor(aliased).dropIndex("live")).hasMessageContaining("is an alias");
         assertThat(AliasEditor.applyActions(
                                 aliased, 200, List.of(addition, new UpdateAliasesRequest.Action(false, "*", "live")))
                         .getIndex("live")
@@ -97,7 +97,7 @@ class CatalogEditorTest {
                         new MembershipEditor(createEditor(aliased))
                                 .updateIndexSettings("live", "{\"allow_recreate\":true}")))
                 .allMatch(catalog -> catalog.getIndex("live").name().equals("a"));
-        assertThat(createEditor(aliased).deleteIndex("a").findIndex("live")).isEmpty();
+        assertThat(createEditor(aliased).dropIndex("a").findIndex("live")).isEmpty();
     }
 
     @Test

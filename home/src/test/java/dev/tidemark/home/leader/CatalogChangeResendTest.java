@@ -22,6 +22,7 @@ import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.LeaderTimestamp;
 import dev.tidemark.protocol.home.ReseedRequest;
+import dev.tidemark.protocol.home.RestoreIndexRequest;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
 import dev.tidemark.protocol.home.UpdateAliasesRequest.Action;
 import dev.tidemark.protocol.home.UpdateIndexSettingsRequest;
@@ -128,6 +129,35 @@ class CatalogChangeResendTest {
         assertStatus(pending, 409);
 
         assertThat(getCatalog()).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesOnlyTheDeleteThatPrecedesALeadersKnowledgeOfTheIndex() {
+        var pending = sendChange(DELETE_INDEX, request -> sendAfterDelay(request, Duration.ofSeconds(2)));
+        home.simulation.runFor(Duration.ofSeconds(1));
+        home.createIndex("items", "{}");
+        home.discardTimeline();
+        home.changeLeader();
+
+        assertStatus(pending, 409);
+        assertThat(getCatalog().findIndex("items")).isPresent();
+
+        executeChange(DELETE_INDEX);
+        assertThat(getCatalog().findIndex("items")).isEmpty();
+    }
+
+    @Test
+    void treatsARestoreAsACreationAndAsAWrite() {
+        String uuid =
+                home.createIndex("items", "{}").catalog().getIndex("items").getUuid();
+        long writeSeqNo = deleteDocument("items");
+        var pending = sendChange(DELETE_INDEX, request -> sendAfterDelay(request, Duration.ofSeconds(2)));
+        home.simulation.runFor(Duration.ofSeconds(1));
+        home.call(DELETE_INDEX);
+        home.call(new RestoreIndexRequest(uuid, null));
+
+        assertStatus(pending, 409);
+        assertStatus(sendChange(DELETE_INDEX, home::send, writeSeqNo - 1), 409);
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.DeletedIndexEditor;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.protocol.home.RebuildOptions;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
@@ -75,7 +76,7 @@ class IndexConditionTest {
         Layout layout = catalog.getIndex(INDEX_NAME).getTargetGeneration().layout();
         assertThat(byName.findViolation(catalog)).isEmpty();
 
-        editCatalog(editor -> editor.deleteIndex(INDEX_NAME));
+        editCatalog(editor -> new DeletedIndexEditor(editor).deleteIndex(INDEX_NAME, 0));
         assertThat(byName.findViolation(catalog)).isPresent();
         editCatalog(editor -> editor.createIndex(INDEX_NAME, layout));
         assertThat(byName.findViolation(catalog)).isPresent();

@@ -162,6 +162,11 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         startTerm();
     }
 
+    /** Discards the times of all commits, as a restart does. */
+    void discardTimeline() {
+        timeline.restartAfter(context.loop().getNanoTime(), applied.seqNo());
+    }
+
     /** Starts a leader after {@code restored}. No entry may be uncommitted. */
     void restoreState(AppliedState restored) {
         applied = restored;

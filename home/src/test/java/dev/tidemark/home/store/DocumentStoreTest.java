@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
@@ -17,6 +18,7 @@ import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.DeletedIndexEditor;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.write.IndexingCost;
 import dev.tidemark.home.write.Resolution;
@@ -38,6 +40,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -257,10 +260,30 @@ class DocumentStoreTest {
     }
 
     @Test
-    void deletesOnlyTheDocumentsOfDeletedIndex() {
-        writeDocuments(100);
-        catalog = new CatalogEditor(catalog, ++seqNo, Map.of()).deleteIndex("index" + INDEX_ID);
+    void freesTheSpaceOfAPurgedIndexWithoutFurtherWrites() {
+        writeLargeTableFile();
+        commitTransition(editor -> editor.deleteIndex("index" + INDEX_ID, 0));
+        assertThat(store.getTableBytes()).isGreaterThan(4_000_000);
+        commitTransition(editor -> editor.purgeIndex(Long.toString(INDEX_ID)));
+
+        await().until(() -> store.getTableBytes() < 100_000);
+    }
+
+    private void commitTransition(Function<DeletedIndexEditor, Catalog> transition) {
+        catalog = transition.apply(new DeletedIndexEditor(
+                new CatalogEditor(catalog.withClusterVersion(ClusterVersion.LATEST), ++seqNo, Map.of())));
         store.writeUpdates(List.of(createUpdate(List.of(new Tick(++seqNo, 1, catalog.seqNo())))));
+    }
+
+    @Test
+    void deletesOnlyTheDocumentsOfAPurgedIndex() {
+        writeDocuments(100);
+        commitTransition(editor -> editor.deleteIndex("index" + INDEX_ID, 0));
+        store.createCheckpoint(directory.resolve("checkpoint"));
+        store.replaceState(directory.resolve("checkpoint"));
+        assertThat(store.getState().catalog()).isEqualTo(catalog);
+        assertScanMatches(store, 0);
+        commitTransition(editor -> editor.purgeIndex(Long.toString(INDEX_ID)));
 
         expected.clear();
         assertScanMatches(store, 0);

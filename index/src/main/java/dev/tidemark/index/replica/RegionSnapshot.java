@@ -3,6 +3,7 @@ package dev.tidemark.index.replica;
 import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -184,7 +185,11 @@ final class RegionSnapshot {
     boolean isAheadOfCatalog(ShardId shard) {
         return shard.indexId() > view.latestCatalog().seqNo()
                 || findLatestIndex(shard)
-                        .filter(index -> shard.generation() > findHighestGeneration(index))
+                        .map(IndexMetadata::getHighestGenerationNumber)
+                        .or(() -> view.latestCatalog()
+                                .findDeletedIndex(shard.indexId())
+                                .map(DeletedIndex::highestGenerationNumber))
+                        .filter(highestNumber -> shard.generation() > highestNumber)
                         .isPresent();
     }
 
@@ -282,11 +287,5 @@ final class RegionSnapshot {
 
     private static Map<Long, IndexMetadata> mapIndexesById(Catalog catalog) {
         return catalog.indexes().stream().collect(Collectors.toMap(IndexMetadata::id, Function.identity()));
-    }
-
-    private static int findHighestGeneration(IndexMetadata index) {
-        return Math.max(
-                index.getTargetGeneration().number(),
-                index.rebuild() == null ? 0 : index.rebuild().generation());
     }
 }

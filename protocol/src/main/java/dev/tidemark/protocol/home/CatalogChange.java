@@ -1,6 +1,7 @@
 package dev.tidemark.protocol.home;
 
 import dev.tidemark.transport.Request;
+import java.util.List;
 
 /**
  * A change of the catalog that a client asks for. {@link CatalogChangeSender} sends it inside a {@link CatalogChangeRequest}.
@@ -11,17 +12,24 @@ public sealed interface CatalogChange extends Request<CatalogResponse>
                 AddNodesRequest,
                 CreateIndexRequest,
                 DrainNodeRequest,
+                PurgeIndexRequest,
                 RecordLoadedExportRequest,
                 ReleaseWriteHoldRequest,
                 RemoveNodeRequest,
                 RemoveRegionRequest,
                 ReseedRequest,
+                RestoreIndexRequest,
                 UpdateAliasesRequest,
                 UpdateSettingsRequest {
     /** A change of an existing index. */
     sealed interface OfIndex extends CatalogChange
             permits OfRebuild, BeginRebuildRequest, DeleteIndexRequest, UpdateIndexSettingsRequest {
         String indexName();
+
+        @Override
+        default List<String> listTargetNames() {
+            return List.of(indexName());
+        }
     }
 
     /** A change of the latest rebuild of an index. */
@@ -31,6 +39,11 @@ public sealed interface CatalogChange extends Request<CatalogResponse>
                     ReleaseGenerationRequest,
                     RollBackRebuildRequest,
                     RollBackRegionRequest {}
+
+    /** Returns the names or aliases by which this change selects existing indexes. */
+    default List<String> listTargetNames() {
+        return List.of();
+    }
 
     @Override
     default Class<CatalogResponse> getResponseType() {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param timestamp read after the client's request arrived at the gateway. Only its leader executes the change, and only
  *     until it has executed one with a later timestamp.
  * @param arrivalNanos when the client's request arrived at the gateway
- * @param knownSeqNo a position that was committed before that arrival, or 0
+ * @param knownSeqNo a position that was committed before that arrival, or by a pipelined change of the same index before this one; or 0
  * @param unconfirmedAfterSeqNo a position before the records of all earlier transmissions whose outcome is unknown; null if
  *     there is no such transmission
  * @param ifMaxSeqNo the change fails if an index that it deletes, or takes an alias from, may have been written after this position

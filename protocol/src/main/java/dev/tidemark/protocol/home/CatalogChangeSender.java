@@ -29,8 +29,12 @@ public final class CatalogChangeSender {
     /** A shorter wait in the socket is ordinary scheduling, and its measurement has the resolution of the kernel's timer. */
     private static final Duration MIN_SOCKET_DELAY = Duration.ofMillis(250);
 
-    /** When a client's request reached this node, and a position that was committed before. */
-    public record Arrival(long knownSeqNo, long nanoTime) {}
+    /** When a client's request reached this node, and a position that the request follows. */
+    public record Arrival(long knownSeqNo, long nanoTime) {
+        public Arrival raiseKnownSeqNo(long seqNo) {
+            return new Arrival(Math.max(knownSeqNo, seqNo), nanoTime);
+        }
+    }
 
     private final RoleContext context;
     private final HomeClient home;

@@ -1,4 +1,4 @@
 package dev.tidemark.protocol.home;
 
-/** Deletes an index and all of its documents. */
+/** Deletes an index. Home keeps its documents for {@code index.deleted_retention}. */
 public record DeleteIndexRequest(String indexName) implements CatalogChange.OfIndex {}

@@ -22,6 +22,13 @@ public record UpdateAliasesRequest(List<Action> actions) implements CatalogChang
         }
     }
 
+    @Override
+    public List<String> listTargetNames() {
+        return actions.stream()
+                .map(action -> action.indexName().equals("*") ? action.alias() : action.indexName())
+                .toList();
+    }
+
     /** Throws status 400 beyond a limit. Each action repeats its index name, so a small body can encode to gigabytes. */
     public static void checkLimits(List<Action> actions) {
         if (actions.size() > MAX_ACTION_COUNT) {

@@ -174,11 +174,25 @@ public final class Benchmark {
             BenchOptions.checkOption(
                     options.replaceIndex,
                     "index [" + options.indexName + "] exists; pass --skip-load, --replace-index or another --index");
-            home.execute(RestRequest.create("DELETE", path)).requireJson();
+            deleteAndPurgeIndex(home, path);
         }
         home.execute(context.getIndex()
                         .createIndexRequest(options.shardCount, options.replicaCount, options.indexSettings))
                 .requireJson();
+    }
+
+    /** Purges only the index that it has deleted. The purge gets 404 if home has not retained it, and 400 from a server without that endpoint. */
+    private static void deleteAndPurgeIndex(RestTarget home, String path) throws IOException {
+        String uuid = home.execute(RestRequest.create("GET", "/_cat/indices" + path + "?format=json"))
+                .requireJson()
+                .requiredAt("/0/uuid")
+                .asString();
+        home.execute(RestRequest.create("DELETE", path)).requireJson();
+        RestResponse purge =
+                home.execute(RestRequest.create("DELETE", "/_deleted_indices/" + RestRequest.encodeSegment(uuid)));
+        if (purge.status() != 404 && purge.status() != 400) {
+            purge.requireJson();
+        }
     }
 
     private PartitionState loadListings(Partition partition) throws IOException {

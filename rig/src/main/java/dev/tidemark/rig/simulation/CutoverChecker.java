@@ -92,8 +92,18 @@ final class CutoverChecker extends Checker {
             }
         }
         return switchedShards.stream()
-                .filter(shard -> getPublicNumber(shard, seqNo) > 1)
+                .filter(shard -> getPublicNumber(shard, seqNo) > 1 && !isRestoredBetween(shard, previousSeqNo, seqNo))
                 .toList();
+    }
+
+    /** The restore of a deleted index is no cutover: its reads fail until its shards are complete. */
+    private boolean isRestoredBetween(ShardId shard, long previousSeqNo, long seqNo) {
+        long beginSeqNo = history.getGeneration(shard).beginSeqNo();
+        return beginSeqNo > previousSeqNo
+                && beginSeqNo <= seqNo
+                && history.getCatalogAt(beginSeqNo - 1)
+                        .findDeletedIndex(shard.indexId())
+                        .isPresent();
     }
 
     private int getPublicNumber(ShardId shard, long seqNo) {

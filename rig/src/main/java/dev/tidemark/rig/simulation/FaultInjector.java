@@ -87,6 +87,7 @@ final class FaultInjector {
             case RELAY_REPLACEMENT -> replaceRelay();
             case INDEX_NODE_DRAIN -> drainUnlessRelay(node.getSpec());
             case RESEED -> workload.reseedRegions();
+            case INDEX_RESTORE -> deleteAndRestoreIndex(workload.selectIndexName());
             case INDEX_RECREATION -> recreateIndex(Scenario.selectElement(random, Workload.INDEX_NAMES));
         }
         for (SimulatedNode member : region) {
@@ -164,6 +165,11 @@ final class FaultInjector {
     private void recreateIndex(String indexName) {
         workload.deleteIndex(indexName);
         scheduleUndo(1, () -> workload.createIndex(indexName));
+    }
+
+    private void deleteAndRestoreIndex(String indexName) {
+        workload.deleteIndex(indexName);
+        scheduleUndo(1, () -> workload.restoreIndex(indexName));
     }
 
     /** This fault runs at most once, because it takes as long as all other faults together. */

@@ -38,5 +38,7 @@ enum FaultKind {
     /** Gives every index a new generation, which each region must build at once. */
     RESEED,
     /** Creates an index, or deletes it and soon creates it again. */
-    INDEX_RECREATION
+    INDEX_RECREATION,
+    /** Deletes an index, and soon restores the latest deleted index of its name. */
+    INDEX_RESTORE
 }

@@ -53,7 +53,11 @@ final class IsolatedPowerLoss {
                 SimulatedCluster.listGateways(cluster.listNodes(region)).getFirst();
         return cluster.awaitResult(gateway.readIndex(index.name(), FreshnessDemand.NONE))
                 .filter(result -> result instanceof ReadResult.Success
-                        || result.point().catalog().findIndex(index.id()).isEmpty())
+                        || result.point()
+                                .catalog()
+                                .findIndex(index.id())
+                                .filter(current -> current.restoreSeqNo() == index.restoreSeqNo())
+                                .isEmpty())
                 .isPresent();
     }
 }

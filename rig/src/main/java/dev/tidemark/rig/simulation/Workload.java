@@ -19,6 +19,7 @@ import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
 import dev.tidemark.protocol.home.RemoveNodeRequest;
 import dev.tidemark.protocol.home.ReseedRequest;
+import dev.tidemark.protocol.home.RestoreIndexRequest;
 import dev.tidemark.protocol.home.RollBackRebuildRequest;
 import dev.tidemark.protocol.home.RollBackRegionRequest;
 import dev.tidemark.protocol.home.UpdateIndexSettingsRequest;
@@ -100,6 +101,13 @@ final class Workload {
 
     void deleteIndex(String name) {
         callHome(new DeleteIndexRequest(name));
+    }
+
+    void restoreIndex(String name) {
+        cluster.getCatalog().deletedIndexes().reversed().stream()
+                .filter(deleted -> deleted.index().name().equals(name))
+                .findFirst()
+                .ifPresent(deleted -> callHome(new RestoreIndexRequest(deleted.getUuid(), null)));
     }
 
     void beginRebuild(String name, String source, String cutover) {

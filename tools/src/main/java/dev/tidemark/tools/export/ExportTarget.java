@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ExportTarget {
     /** The settings that change without a rebuild. */
     private static final List<String> DYNAMIC_SETTINGS =
-            List.of("allow_recreate", "skip_writes_to_deleted", "number_of_replicas");
+            List.of("allow_recreate", "skip_writes_to_deleted", "number_of_replicas", "deleted_retention");
 
     /** A change of leader also fails a condition, because the new leader does not know which indexes were written last. */
     private static final int MAX_REPLACEMENT_ATTEMPTS = 3;
@@ -112,7 +112,9 @@ public final class ExportTarget {
     public void prepareIndex() throws IOException {
         ServedIndex existing = findHomeIndex().orElse(null);
         if (exported.id() <= sharedSeqNo && (existing == null || existing.id() != exported.id())) {
-            throw new IOException("index [" + exported.name() + "] was deleted at home after the exported writes");
+            throw new IOException("index [" + exported.name()
+                    + "] was deleted at home after the exported writes, or home has lost its restore;"
+                    + " to load them, restore it under that name (see GET /_deleted_indices)");
         }
         if (existing != null && !isPredecessor(existing)) {
             return;

@@ -95,7 +95,15 @@ public final class IndexExport {
                         + indexes.stream().map(ServedIndex::name).toList()));
         knownTombstonesSeqNo = sharedHomeSeqNo;
         backupHasIndex = index.id() <= sharedBackupSeqNo
-                && backupCatalog.findIndex(index.id()).isPresent();
+                && backupCatalog.collectStoredIndexIds().contains(index.id());
+        // A search by its name would read another index, or none.
+        if (index.id() <= readPointSeqNo
+                && readPoint.indexes().stream()
+                        .noneMatch(served ->
+                                served.id() == index.id() && served.name().equals(index.name()))) {
+            throw new IOException("index [" + index.name() + "] was restored after the region's watermark "
+                    + readPointSeqNo + "; export it from a region that serves it");
+        }
         // The definitions where the histories part tell a lost change from one at the recovered home.
         Optional<List<ServedIndex>> baseIndexes =
                 sharedHomeSeqNo == sharedBackupSeqNo && sharedBackupSeqNo == backup.getSeqNo()

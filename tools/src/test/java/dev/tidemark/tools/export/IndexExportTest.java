@@ -177,6 +177,12 @@ class IndexExportTest {
     }
 
     @Test
+    void doesNotSearchAnotherIndexForOneThatWasRestoredAfterTheReadPoint() {
+        assertThatThrownBy(() -> exportLines(createIndex(READ_POINT_SEQ_NO - 1, List.of())))
+                .hasMessageContaining("was restored after");
+    }
+
+    @Test
     void takesTheBaseFromTheGenerationThatWasServed() throws IOException {
         assertThat(exportLines(createIndex(INDEX_ID, List.of())).getFirst()).contains("'number_of_replicas':1");
     }

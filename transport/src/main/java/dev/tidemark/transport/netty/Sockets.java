@@ -71,10 +71,10 @@ public final class Sockets {
         return info == null ? 0 : info.rtt() / 1e6;
     }
 
-    /** Returns the time since the kernel last received or sent data on {@code channel}, or zero if that is unknown. */
-    public static Duration readIdleDuration(Channel channel) {
+    /** Returns the time since the kernel last received data on {@code channel}, or zero if that is unknown. */
+    public static Duration readTimeSinceReceive(Channel channel) {
         EpollTcpInfo info = readTcpInfo(channel);
-        return Duration.ofMillis(info == null ? 0 : Math.min(info.lastDataRecv(), info.lastDataSent()));
+        return Duration.ofMillis(info == null ? 0 : info.lastDataRecv());
     }
 
     /**

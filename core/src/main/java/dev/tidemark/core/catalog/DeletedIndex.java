@@ -1,0 +1,28 @@
+package dev.tidemark.core.catalog;
+
+/**
+ * A deleted index whose documents and tombstones home still stores. No region holds it.
+ *
+ * @param index as it was deleted, without its aliases and placement
+ * @param highestGenerationNumber a restore numbers the generations above it
+ * @param deletedAtMillis the leader's wall clock, which is only displayed
+ * @param elapsedMillis a lower bound of the time since the deletion, which leaders have measured on their monotonic clocks
+ */
+public record DeletedIndex(
+        IndexMetadata index,
+        int highestGenerationNumber,
+        long deletedAtMillis,
+        long retentionMillis,
+        long elapsedMillis) {
+    public String getUuid() {
+        return index.getUuid();
+    }
+
+    public DeletedIndex withHighestGenerationNumber(int number) {
+        return new DeletedIndex(index, number, deletedAtMillis, retentionMillis, elapsedMillis);
+    }
+
+    public DeletedIndex withElapsedMillis(long millis) {
+        return new DeletedIndex(index, highestGenerationNumber, deletedAtMillis, retentionMillis, millis);
+    }
+}
