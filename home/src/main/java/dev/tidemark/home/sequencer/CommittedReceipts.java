@@ -16,8 +16,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receipts of the entries that this log node has applied most recently. The store keeps a copy for restarts and
- * checkpoints. A quarter of the memory holds older {@link SenderReceipts}, which the store lacks.
+ * The receipts of the entries that this log node has applied most recently. A quarter of the memory holds older
+ * {@link SenderReceipts}. For restarts and checkpoints, the store keeps a snapshot of those, and a row for each later entry.
  * {@link #findResults} reports what it cannot know. Thread-safe.
  */
 public final class CommittedReceipts {
@@ -30,6 +30,11 @@ public final class CommittedReceipts {
 
     /** Every request whose records all follow this position has all its receipts in {@link #receiptsByRequest}. */
     private long completeAfterSeqNo;
+
+    /** The value of {@link #completeAfterSeqNo} at the last snapshot or restart. */
+    private long snapshotSeqNo;
+
+    private long displacedBytesSinceSnapshot;
 
     public CommittedReceipts() {
         this(DEFAULT_MAX_BYTES);
@@ -46,12 +51,20 @@ public final class CommittedReceipts {
         olderReceipts.restartAfter(seqNo);
         byteCount = 0;
         completeAfterSeqNo = seqNo;
+        snapshotSeqNo = seqNo;
+        displacedBytesSinceSnapshot = 0;
     }
 
     /** Replaces all receipts with those that the store has collected from {@link #encodeUpdate}. */
     public synchronized void restoreReceipts(StoredReceipts stored) {
         restartAfter(stored.completeAfterSeqNo());
-        stored.rowsBySeqNo().values().forEach(row -> addEntry(LogEntry.decodeEntry(row)));
+        stored.rowsBySeqNo().forEach((seqNo, row) -> {
+            if (seqNo > stored.completeAfterSeqNo()) {
+                addEntry(LogEntry.decodeEntry(row));
+            } else if (SenderReceipts.isSnapshot(row)) {
+                olderReceipts.restoreSnapshot(row);
+            }
+        });
     }
 
     /** Returns what the store must write with {@code entry}, which has just been added, or with an entry without records if null. */
@@ -65,7 +78,13 @@ public final class CommittedReceipts {
                     batch.lastSeqNo(),
                     new LogEntry(entry.epochId(), 0, retained, Map.of(), entry.receipts()).encodeEntry());
         }
-        return new StoredReceipts(completeAfterSeqNo, rowsBySeqNo);
+        // A snapshot delays the next entry, so the store keeps up to twice maxRecentBytes of rows instead.
+        if (displacedBytesSinceSnapshot > maxRecentBytes) {
+            displacedBytesSinceSnapshot = 0;
+            snapshotSeqNo = completeAfterSeqNo;
+            rowsBySeqNo.put(snapshotSeqNo, olderReceipts.encodeSnapshot());
+        }
+        return new StoredReceipts(snapshotSeqNo, rowsBySeqNo);
     }
 
     /** Adds the receipts of the next committed entry, which must happen before its writes are acknowledged. */
@@ -86,10 +105,15 @@ public final class CommittedReceipts {
                 olderReceipts.addReceipt(receipt);
             }
         }
-        while (byteCount > maxRecentBytes) {
+        // The requests of one entry move together, because a snapshot replaces the whole row of that entry.
+        while (byteCount > maxRecentBytes
+                || (!receiptsByRequest.isEmpty()
+                        && receiptsByRequest.firstEntry().getValue().firstEntrySeqNo() == completeAfterSeqNo)) {
             Map.Entry<UUID, RequestReceipts> oldest = receiptsByRequest.pollFirstEntry();
             completeAfterSeqNo = oldest.getValue().firstEntrySeqNo();
-            byteCount -= oldest.getValue().computeByteCount();
+            long requestBytes = oldest.getValue().computeByteCount();
+            byteCount -= requestBytes;
+            displacedBytesSinceSnapshot += requestBytes;
             olderReceipts.addRequest(oldest.getKey(), oldest.getValue());
         }
     }

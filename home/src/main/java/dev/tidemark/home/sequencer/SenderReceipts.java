@@ -1,5 +1,8 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.core.FormatVersion;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -7,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.UUID;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class SenderReceipts {
     /** Each start of a gateway adds a sender of writes and one of catalog changes. */
     private static final int MAX_SENDER_COUNT = 256;
+
+    /** The first byte of a snapshot. That of a {@link LogEntry} is its positive version. */
+    private static final byte SNAPSHOT_TAG = -1;
+
+    private static final FormatVersion FORMAT_VERSION = new FormatVersion(1, 1);
 
     private static final class Sender {
         final SequencedMap<UUID, RequestReceipts> receiptsByRequest = new LinkedHashMap<>();
@@ -39,6 +49,52 @@ final class SenderReceipts {
         sendersById.clear();
         byteCount = 0;
         trackedAfterSeqNo = seqNo;
+    }
+
+    static boolean isSnapshot(byte[] row) {
+        return row[0] == SNAPSHOT_TAG;
+    }
+
+    byte[] encodeSnapshot() {
+        ByteBuffersDataOutput output = new ByteBuffersDataOutput(byteCount);
+        try {
+            output.writeByte(SNAPSHOT_TAG);
+            output.writeVInt(FORMAT_VERSION.current());
+            output.writeVLong(trackedAfterSeqNo);
+            output.writeVInt(sendersById.size());
+            for (Map.Entry<Long, Sender> entry : sendersById.entrySet()) {
+                Sender sender = entry.getValue();
+                output.writeLong(entry.getKey());
+                output.writeLong(sender.maxEvictedRequestNumber);
+                output.writeVLong(sender.maxFirstEntrySeqNo);
+                output.writeVInt(sender.receiptsByRequest.size());
+                for (RequestReceipts request : sender.receiptsByRequest.values()) {
+                    request.writeTo(output);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toArrayCopy();
+    }
+
+    /** Replaces all state with {@code snapshot}, which may come from a node with another {@code maxBytes}. */
+    void restoreSnapshot(byte[] snapshot) {
+        ByteArrayDataInput input = new ByteArrayDataInput(snapshot, 1, snapshot.length - 1);
+        FORMAT_VERSION.checkReadable(input.readVInt(), "snapshot of write receipts");
+        restartAfter(input.readVLong());
+        for (int senderCount = input.readVInt(); senderCount > 0; senderCount--) {
+            Sender sender = new Sender();
+            sendersById.put(input.readLong(), sender);
+            sender.maxEvictedRequestNumber = input.readLong();
+            sender.maxFirstEntrySeqNo = input.readVLong();
+            for (int requestCount = input.readVInt(); requestCount > 0; requestCount--) {
+                RequestReceipts request = RequestReceipts.readFrom(input);
+                sender.receiptsByRequest.put(request.receipts().getFirst().requestId(), request);
+                addBytes(sender, request.computeByteCount());
+            }
+        }
+        evictRequests();
     }
 
     /** Requests must be added in the order of their first entries. */

@@ -19,8 +19,8 @@ final class ReceiptRows {
 
     private final RocksDB db;
 
-    /** A scan that starts after this position meets no tombstones. */
-    private long deletedSeqNo;
+    /** A scan that starts at this position meets no tombstones. */
+    private long firstRetainedSeqNo;
 
     ReceiptRows(RocksDB db) {
         this.db = db;
@@ -28,26 +28,26 @@ final class ReceiptRows {
 
     /** Adds the new rows, and the deletion of the obsolete ones, to {@code batch}. */
     void addChanges(WriteBatch batch, StoredReceipts receipts) throws RocksDBException {
-        if (receipts.completeAfterSeqNo() > deletedSeqNo) {
-            for (long seqNo :
-                    readRows(deletedSeqNo, receipts.completeAfterSeqNo()).keySet()) {
+        if (receipts.completeAfterSeqNo() > firstRetainedSeqNo) {
+            for (long seqNo : readRows(firstRetainedSeqNo, receipts.completeAfterSeqNo() - 1)
+                    .keySet()) {
                 batch.delete(encodeKey(seqNo));
             }
-            deletedSeqNo = receipts.completeAfterSeqNo();
+            firstRetainedSeqNo = receipts.completeAfterSeqNo();
         }
         for (Map.Entry<Long, byte[]> row :
-                receipts.rowsBySeqNo().tailMap(deletedSeqNo + 1).entrySet()) {
+                receipts.rowsBySeqNo().tailMap(firstRetainedSeqNo).entrySet()) {
             batch.put(encodeKey(row.getKey()), row.getValue());
         }
     }
 
-    SortedMap<Long, byte[]> readRows(long afterSeqNo, long lastSeqNo) throws RocksDBException {
+    SortedMap<Long, byte[]> readRows(long firstSeqNo, long lastSeqNo) throws RocksDBException {
         SortedMap<Long, byte[]> rowsBySeqNo = new TreeMap<>();
         try (Slice end = new Slice(encodeKey(lastSeqNo + 1));
                 ReadOptions readOptions = new ReadOptions();
                 RocksIterator rows =
                         db.newIterator(readOptions.setFillCache(false).setIterateUpperBound(end))) {
-            for (rows.seek(encodeKey(afterSeqNo + 1)); rows.isValid(); rows.next()) {
+            for (rows.seek(encodeKey(firstSeqNo)); rows.isValid(); rows.next()) {
                 rowsBySeqNo.put(ByteBuffer.wrap(rows.key()).getLong(KEY_PREFIX.length), rows.value());
             }
             rows.status();

@@ -7,12 +7,15 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.TestTopology;
+import dev.tidemark.home.store.StoredReceipts;
 import dev.tidemark.protocol.home.WriteResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,104 @@ class CommittedReceiptsTest {
                                 id, expected.getFirst().seqNo() - 1)
                         .ifPresent(actual -> assertThat(actual).isEqualTo(expected)));
             }
+        }
+    }
+
+    /** Receipts with the rows that a store would keep for them. */
+    private static final class StoredNode {
+        final SortedMap<Long, byte[]> rowsBySeqNo = new TreeMap<>();
+        CommittedReceipts receipts;
+        long completeAfterSeqNo;
+
+        StoredNode(int maxBytes) {
+            receipts = new CommittedReceipts(maxBytes);
+        }
+
+        void applyEntry(LogEntry entry) {
+            receipts.addEntry(entry);
+            StoredReceipts update = receipts.encodeUpdate(entry);
+            completeAfterSeqNo = update.completeAfterSeqNo();
+            rowsBySeqNo.putAll(update.rowsBySeqNo());
+            rowsBySeqNo.headMap(completeAfterSeqNo).clear();
+        }
+
+        void restartNode(int maxBytes) {
+            receipts = new CommittedReceipts(maxBytes);
+            receipts.restoreReceipts(new StoredReceipts(completeAfterSeqNo, rowsBySeqNo));
+        }
+    }
+
+    /** Returns an entry with the next result of each of {@code requestIds}, and adds those results to {@code resultsByRequest}. */
+    private static LogEntry createEntry(
+            long seqNo, List<UUID> requestIds, Map<UUID, List<WriteResult>> resultsByRequest) {
+        WriteResult result = new WriteResult(WriteResult.Outcome.UPDATED, 1, seqNo, null);
+        List<WriteReceipt> entryReceipts = new ArrayList<>();
+        for (UUID requestId : requestIds.stream().distinct().toList()) {
+            List<WriteResult> results = resultsByRequest.computeIfAbsent(requestId, _ -> new ArrayList<>());
+            entryReceipts.add(new WriteReceipt.Builder(requestId, results.size(), List.of(result)).buildReceipt());
+            results.add(result);
+        }
+        return new LogEntry(1, 1, new Batch(seqNo, seqNo, null, new byte[0]), Map.of(), entryReceipts);
+    }
+
+    @Test
+    void retainsTheDisplacedReceiptsOfPausedSendersThroughRestarts() {
+        StoredNode node = new StoredNode(10_000);
+        Map<UUID, List<WriteResult>> resultsByRequest = new HashMap<>();
+        UUID writeId = new UUID(2, 1);
+        UUID changeId = new UUID(3, 1);
+        Batch catalogBatch = Batch.encodeRecords(List.of(
+                new CatalogRecord(Catalog.createEmpty(TestTopology.TOPOLOGY).withSeqNo(1)), new Tick(2, 1, 1)));
+        node.applyEntry(
+                new LogEntry(1, 1, catalogBatch, Map.of(), List.of(new WriteReceipt(changeId, 0, new byte[0]))));
+        for (int seqNo = 3; seqNo < 1_000; seqNo++) {
+            node.applyEntry(
+                    createEntry(seqNo, List.of(seqNo % 400 == 3 ? writeId : new UUID(1, seqNo)), resultsByRequest));
+            node.restartNode(10_000);
+
+            assertThat(node.receipts.findResults(writeId, 0)).contains(resultsByRequest.get(writeId));
+        }
+
+        assertThat(node.receipts.findCatalogBatch(changeId).orElseThrow())
+                .usingRecursiveComparison()
+                .isEqualTo(catalogBatch);
+        assertThat(node.receipts.findResults(new UUID(2, 2), 0)).contains(List.of());
+        assertThat(node.receipts.findResults(new UUID(1, 4), 0)).isEmpty();
+        assertThat(node.rowsBySeqNo).hasSizeLessThan(80);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 1_000})
+    void neverReportsWrongResultsAfterARestart(int senderCount) {
+        Random random = new Random(senderCount);
+        StoredNode uninterrupted = new StoredNode(50_000);
+        StoredNode restarted = new StoredNode(50_000);
+        StoredNode reconfigured = new StoredNode(50_000);
+        Map<UUID, List<WriteResult>> resultsByRequest = new HashMap<>();
+        for (int seqNo = 1; seqNo <= 2_000; seqNo++) {
+            List<UUID> requestIds = random.ints(random.nextInt(4), seqNo, seqNo + 500)
+                    .mapToObj(number -> new UUID(number % senderCount, number))
+                    .toList();
+            LogEntry entry = createEntry(seqNo, requestIds, resultsByRequest);
+            List.of(uninterrupted, restarted, reconfigured).forEach(node -> node.applyEntry(entry));
+            if (random.nextInt(20) > 0) {
+                continue;
+            }
+            restarted.restartNode(50_000);
+            if (random.nextInt(10) == 0) {
+                // Release 0.3.0 deletes the snapshot.
+                reconfigured.rowsBySeqNo.remove(reconfigured.completeAfterSeqNo);
+            }
+            reconfigured.restartNode(100 << random.nextInt(12));
+            resultsByRequest.forEach((id, expected) -> {
+                long afterSeqNo = expected.getFirst().seqNo() - 1;
+                assertThat(restarted.receipts.findResults(id, afterSeqNo))
+                        .isEqualTo(uninterrupted.receipts.findResults(id, afterSeqNo));
+                for (StoredNode node : List.of(restarted, reconfigured)) {
+                    assertThat(node.receipts.findResults(id, afterSeqNo).orElse(expected))
+                            .isEqualTo(expected);
+                }
+            });
         }
     }
 

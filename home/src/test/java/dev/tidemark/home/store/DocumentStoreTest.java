@@ -127,13 +127,13 @@ class DocumentStoreTest {
     }
 
     @Test
-    void keepsTheReceiptsAfterTheirLowerBoundUntilAnUpdateHasNone() {
+    void keepsTheReceiptsFromTheirLowerBoundUntilAnUpdateHasNone() {
         long firstSeqNo = seqNo + 1;
         for (byte number = 0; number < 4; number++) {
             StoreUpdate update = createUpdate(List.of(new DocumentRecord.Delete(++seqNo, INDEX_ID, "id", 1)));
             // The last update lowers the bound again, which would reveal a row that was not deleted.
-            var receipts =
-                    new StoredReceipts(number == 2 ? firstSeqNo : 0, new TreeMap<>(Map.of(seqNo, new byte[] {number})));
+            var receipts = new StoredReceipts(
+                    number == 2 ? firstSeqNo + 1 : 0, new TreeMap<>(Map.of(seqNo, new byte[] {number})));
             store.writeUpdates(List.of(new StoreUpdate(update.state(), update.batch(), Map.of(), null, receipts)));
         }
         store.reopenDatabase();
