@@ -18,6 +18,7 @@
   <modules>
     <module>core</module>
     <module>mapping</module>
+    <module>query</module>
     <module>transport</module>
     <module>simulator</module>
     <module>protocol</module>

@@ -17,8 +17,14 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-channel</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-index</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
@@ -47,10 +53,11 @@
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
                 <include>dev.tidemark:tidemark-mapping</include>
+                <include>dev.tidemark:tidemark-query</include>
                 <include>dev.tidemark:tidemark-protocol</include>
                 <include>dev.tidemark:tidemark-transport</include>
                 <include>dev.tidemark:tidemark-channel</include>
-                <include>dev.tidemark:tidemark-index</include>
+                <include>dev.tidemark:tidemark-index:*:jar:test</include>
                 <include>dev.tidemark:tidemark-simulator:*:jar:test</include>
               </includes>
             </bannedDependencies>

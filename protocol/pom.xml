@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-mapping</artifactId>
+      <artifactId>tidemark-query</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -32,6 +32,7 @@
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
                 <include>dev.tidemark:tidemark-mapping</include>
+                <include>dev.tidemark:tidemark-query</include>
                 <include>dev.tidemark:tidemark-transport</include>
               </includes>
             </bannedDependencies>

@@ -47,6 +47,7 @@
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
                 <include>dev.tidemark:tidemark-mapping</include>
+                <include>dev.tidemark:tidemark-query</include>
                 <include>dev.tidemark:tidemark-protocol</include>
                 <include>dev.tidemark:tidemark-transport</include>
                 <include>dev.tidemark:tidemark-channel:*:jar:test</include>

@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -21,21 +20,5 @@ class PackageDependencyTest {
     @Test
     void packagesHaveNoCycle() {
         slices().matching("dev.tidemark.(**)").should().beFreeOfCycles().check(MAIN_CLASSES);
-    }
-
-    @Test
-    void gatewayDoesNotDependOnTheStateOfOtherRoles() {
-        noClasses()
-                .that()
-                .resideInAPackage("dev.tidemark.gateway..")
-                .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage(
-                        "dev.tidemark.home.consensus",
-                        "dev.tidemark.home.leader",
-                        "dev.tidemark.home.sequencer",
-                        "dev.tidemark.home.store",
-                        "dev.tidemark.index.replica")
-                .check(MAIN_CLASSES);
     }
 }

@@ -2,7 +2,7 @@ package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
-import dev.tidemark.index.search.ReservingOutput;
+import dev.tidemark.query.ReservingOutput;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;

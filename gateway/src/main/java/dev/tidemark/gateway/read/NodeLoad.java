@@ -2,7 +2,7 @@ package dev.tidemark.gateway.read;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
-import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +68,7 @@ final class NodeLoad {
         if (failure != null && Futures.unwrapFailure(failure) instanceof ApiException error) {
             return switch (error.getStatus()) {
                 case 429 -> Outcome.REJECTED;
-                case 503, ShardViews.TICK_NOT_HELD_STATUS -> Outcome.UNAVAILABLE;
+                case 503, ShardSearchRequest.TICK_NOT_HELD_STATUS -> Outcome.UNAVAILABLE;
                 default -> Outcome.ANSWERED;
             };
         }

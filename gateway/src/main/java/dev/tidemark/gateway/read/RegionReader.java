@@ -3,7 +3,7 @@ package dev.tidemark.gateway.read;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.index.search.ShardGetRequest;
+import dev.tidemark.protocol.shard.ShardGetRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

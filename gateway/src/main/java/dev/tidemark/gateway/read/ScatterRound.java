@@ -4,7 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.gateway.read.ReadSession.NodeResponse;
-import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
@@ -151,7 +151,7 @@ final class ScatterRound<R> {
     private static RuntimeException classifyFailure(NodeLoad node, Throwable failure) {
         Throwable cause = Futures.unwrapFailure(failure);
         return cause instanceof ApiException error
-                        && error.getStatus() != ShardViews.TICK_NOT_HELD_STATUS
+                        && error.getStatus() != ShardSearchRequest.TICK_NOT_HELD_STATUS
                         && error.getStatus() != 503
                 ? error
                 : new ReplicaUnavailableException("node [" + node.getName() + "]: " + cause.getMessage());

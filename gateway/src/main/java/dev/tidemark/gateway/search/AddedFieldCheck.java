@@ -4,12 +4,12 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.read.ReadSession;
-import dev.tidemark.index.search.SearchDefinition;
-import dev.tidemark.index.search.SearchLimits;
-import dev.tidemark.index.search.query.QueryParser;
 import dev.tidemark.mapping.AddedFields;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StrictWaiver;
+import dev.tidemark.query.SearchDefinition;
+import dev.tidemark.query.SearchLimits;
+import dev.tidemark.query.dsl.QueryParser;
 import tools.jackson.databind.JsonNode;
 
 /** Refuses, with status 412, to treat a field as absent in {@code served} once another region serves a generation that has added it. */

@@ -1,20 +1,20 @@
 package dev.tidemark.gateway.search;
 
-import static dev.tidemark.index.search.query.JsonQueries.addFilters;
-import static dev.tidemark.index.search.query.JsonQueries.createExistsQuery;
-import static dev.tidemark.index.search.query.JsonQueries.createKeyQuery;
-import static dev.tidemark.index.search.query.JsonQueries.createQuery;
-import static dev.tidemark.index.search.query.JsonQueries.negateQuery;
+import static dev.tidemark.query.dsl.JsonQueries.addFilters;
+import static dev.tidemark.query.dsl.JsonQueries.createExistsQuery;
+import static dev.tidemark.query.dsl.JsonQueries.createKeyQuery;
+import static dev.tidemark.query.dsl.JsonQueries.createQuery;
+import static dev.tidemark.query.dsl.JsonQueries.negateQuery;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.Wildcards;
-import dev.tidemark.index.search.SearchDefinition;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.KeywordMapping;
 import dev.tidemark.mapping.NumericMapping;
 import dev.tidemark.mapping.NumericType;
+import dev.tidemark.query.SearchDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

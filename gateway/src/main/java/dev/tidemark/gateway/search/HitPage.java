@@ -3,9 +3,8 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.gateway.read.ReadSession.NodeRequest;
 import dev.tidemark.gateway.read.ReadSession.NodeResponse;
-import dev.tidemark.index.search.HitAddresses;
-import dev.tidemark.index.search.ShardSearchRequest;
-import dev.tidemark.index.search.ShardSearchResponse;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
+import dev.tidemark.protocol.shard.ShardSearchResponse;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,8 +90,8 @@ final class HitPage {
                 keys.add(hit.key());
                 addresses.write(
                         node.response().hitAddresses(),
-                        hit.hitIndex() * HitAddresses.ADDRESS_BYTES,
-                        HitAddresses.ADDRESS_BYTES);
+                        hit.hitIndex() * ShardSearchResponse.ADDRESS_BYTES,
+                        ShardSearchResponse.ADDRESS_BYTES);
             }
             ShardSearchRequest.Fetch fetch = new ShardSearchRequest.Fetch(keys, addresses.toByteArray());
             requests.add(new NodeRequest<>(

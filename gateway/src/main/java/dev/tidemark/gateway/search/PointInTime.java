@@ -17,7 +17,7 @@ import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.ReplicaUnavailableException;
 import dev.tidemark.gateway.read.RoundLimits;
-import dev.tidemark.index.search.PointInTimeRequest;
+import dev.tidemark.protocol.shard.PointInTimeRequest;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;

@@ -3,7 +3,7 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.index.search.SourceFilter;
+import dev.tidemark.query.SourceFilter;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

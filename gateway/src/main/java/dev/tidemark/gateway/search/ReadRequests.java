@@ -7,7 +7,7 @@ import dev.tidemark.gateway.http.LineCursor;
 import dev.tidemark.gateway.search.DocumentLookup.Item;
 import dev.tidemark.gateway.search.SearchOperation.Search;
 import dev.tidemark.gateway.search.SearchOperation.Shape;
-import dev.tidemark.index.search.SourceFilter;
+import dev.tidemark.query.SourceFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.read.ReadPoint;
-import dev.tidemark.index.search.JsonOutput;
+import dev.tidemark.query.JsonOutput;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.gateway.http.RestRequest;
-import dev.tidemark.index.search.sort.SortParser;
+import dev.tidemark.query.SortElement;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -113,9 +113,7 @@ record Scroll(
                     .valueStream()
                     .limit(Math.max(0, body.path("sort").size() - 1))
                     .toList();
-            boolean relevanceOrder = new SortParser(searches.getSchema())
-                    .parseOrder(requestedSort, null)
-                    .isRelevanceOrder();
+            boolean relevanceOrder = SortElement.isRelevanceOrder(SortElement.parseElements(requestedSort));
             for (JsonNode hit : hits.get("hits")) {
                 if (hit.get("sort") instanceof ArrayNode sort) {
                     nextBody.set("search_after", sort.deepCopy());

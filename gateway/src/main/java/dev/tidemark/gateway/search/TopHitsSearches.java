@@ -1,14 +1,14 @@
 package dev.tidemark.gateway.search;
 
-import static dev.tidemark.index.search.query.JsonQueries.addFilters;
+import static dev.tidemark.query.dsl.JsonQueries.addFilters;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.index.search.SearchDefinition;
-import dev.tidemark.index.search.aggregation.Aggregation;
-import dev.tidemark.index.search.aggregation.AggregationParser;
-import dev.tidemark.index.search.aggregation.BucketAggregation;
+import dev.tidemark.query.SearchDefinition;
+import dev.tidemark.query.aggregation.Aggregation;
+import dev.tidemark.query.aggregation.AggregationParser;
+import dev.tidemark.query.aggregation.BucketAggregation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.protocol.verify.HomeVerifyProtocol.StoreChecksums;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
@@ -141,7 +141,7 @@ final class VerifyPass {
             } catch (RangeComparison.ReplicaException e) {
                 Optional<List<ReplicaTarget>> listed = options.currentTargets().get();
                 e.getCauses().forEach((replica, cause) -> {
-                    boolean behind = hasStatus(cause, ShardViews.TICK_NOT_HELD_STATUS);
+                    boolean behind = hasStatus(cause, ShardSearchRequest.TICK_NOT_HELD_STATUS);
                     Duration timeout = behind ? options.catchUpTimeout() : options.failureTimeout();
                     if (listed.isPresent() && !listed.get().contains(replica.getTarget())) {
                         replica.markRetired();

@@ -24,8 +24,8 @@ import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.TransportSettings;
-import dev.tidemark.index.search.ShardGetRequest;
-import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.protocol.shard.ShardGetRequest;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.Acknowledgement;
@@ -82,7 +82,7 @@ final class SimulatedReadRegion {
                 throw new ApiException(errorStatus, "test_exception", "the call failed");
             }
             if (!holdsTick.test(request.watermark())) {
-                throw new ApiException(ShardViews.TICK_NOT_HELD_STATUS, "tick_not_held_exception", "no reader");
+                throw new ApiException(ShardSearchRequest.TICK_NOT_HELD_STATUS, "tick_not_held_exception", "no reader");
             }
             long queueNanos = idleNanos == 0 ? 0 : Math.max(0, idleNanos - loop.getNanoTime());
             if (queueNanos > MAX_QUEUE_DELAY.toNanos() && !request.laterRound()) {

@@ -1,5 +1,6 @@
 package dev.tidemark.index.memory;
 
+import dev.tidemark.mapping.AsciiTokenizer;
 import dev.tidemark.mapping.StandardTextField;
 import dev.tidemark.mapping.WordTextField;
 import java.io.IOException;

@@ -4,8 +4,9 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
-import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.mapping.StoredDocuments;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
+import dev.tidemark.protocol.shard.ShardSearchResponse;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +16,11 @@ import java.util.List;
  * segment index, a doc id and a score. It is valid for the same node, list of shards and watermark.
  */
 public final class HitAddresses {
-    public static final int ADDRESS_BYTES = 2 * Integer.BYTES + Float.BYTES;
 
     private HitAddresses() {}
 
     static byte[] encodeAddresses(List<Candidate> hits) {
-        byte[] addresses = new byte[hits.size() * ADDRESS_BYTES];
+        byte[] addresses = new byte[hits.size() * ShardSearchResponse.ADDRESS_BYTES];
         ByteBuffer output = ByteBuffer.wrap(addresses);
         hits.forEach(
                 hit -> output.putInt(hit.segmentIndex()).putInt(hit.docId()).putFloat(hit.score()));
@@ -36,7 +36,7 @@ public final class HitAddresses {
             if (hit.segmentIndex() >= segments.size()
                     || !hasSeqNo(segments.get(hit.segmentIndex()), hit.docId(), order.getSeqNo(hit.values()))) {
                 throw new ApiException(
-                        ShardViews.TICK_NOT_HELD_STATUS,
+                        ShardSearchRequest.TICK_NOT_HELD_STATUS,
                         "tick_not_held_exception",
                         "the segments have changed since the search's first round");
             }

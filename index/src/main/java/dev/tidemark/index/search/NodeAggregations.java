@@ -1,23 +1,26 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.settings.SearchSettings;
-import dev.tidemark.index.search.aggregation.Aggregation;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.aggregation.AggregationContext;
 import dev.tidemark.index.search.aggregation.AggregationPass;
-import dev.tidemark.index.search.aggregation.BucketBudget;
-import dev.tidemark.index.search.aggregation.PartialAggregate;
-import dev.tidemark.index.search.aggregation.SingleBucketAggregation;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.execution.DocRange;
 import dev.tidemark.index.search.execution.Matcher;
 import dev.tidemark.index.search.execution.QueryPlanner;
-import dev.tidemark.index.search.query.QueryParser;
+import dev.tidemark.query.SearchDefinition;
+import dev.tidemark.query.SearchLimits;
+import dev.tidemark.query.aggregation.Aggregation;
+import dev.tidemark.query.aggregation.BucketBudget;
+import dev.tidemark.query.aggregation.PartialAggregate;
+import dev.tidemark.query.aggregation.SingleBucketAggregation;
+import dev.tidemark.query.dsl.QueryParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -87,23 +90,11 @@ final class NodeAggregations implements AggregationContext {
             List<Segment> segments,
             boolean complete,
             boolean exhaustive) {
-        SingleBucketAggregation.PassExecutor executor = (queryJson, aggregations) -> {
-            AggregationPass pass = createPass(parser.parseQuery(queryJson), queryJson, aggregations);
-            collectMatches(pass, segments);
-            return pass;
-        };
         List<PartialAggregate> partials = new ArrayList<>();
         for (Aggregation aggregation : search.aggregations()) {
             partials.add(
                     aggregation instanceof SingleBucketAggregation global && global.isGlobal()
-                            ? global.computeGlobalPartial(
-                                    segments.stream()
-                                            .mapToLong(segment ->
-                                                    segment.data().getReader().numDocs())
-                                            .sum(),
-                                    executor,
-                                    complete,
-                                    exhaustive)
+                            ? computeGlobalPartial(global.getChildren(), segments, complete, exhaustive)
                             : matchPass.exportPartial(aggregation, complete, exhaustive));
         }
         return partials;
@@ -154,5 +145,42 @@ final class NodeAggregations implements AggregationContext {
     @Override
     public void checkDeadline() {
         deadline.throwIfExpired();
+    }
+
+    /**
+     * Computes a {@code global} aggregation. A {@code filter} directly below it runs as a
+     * query, instead of testing every document.
+     */
+    private PartialAggregate computeGlobalPartial(
+            List<Aggregation> children, List<Segment> segments, boolean complete, boolean exhaustive) {
+        List<Aggregation> unfiltered = children.stream()
+                .filter(child -> !(child instanceof SingleBucketAggregation))
+                .toList();
+        AggregationPass unfilteredPass = unfiltered.isEmpty() ? null : executePass(segments, null, unfiltered);
+        List<PartialAggregate> partials = new ArrayList<>();
+        for (Aggregation child : children) {
+            if (child instanceof SingleBucketAggregation filtered) {
+                AggregationPass pass = executePass(segments, filtered.getFilter(), filtered.getChildren());
+                partials.add(PartialAggregate.ofSingleBucket(
+                        pass.getMatchCount(),
+                        filtered.getChildren().stream()
+                                .map(inner -> pass.exportPartial(inner, complete, exhaustive))
+                                .toList()));
+            } else {
+                partials.add(Objects.requireNonNull(unfilteredPass).exportPartial(child, complete, exhaustive));
+            }
+        }
+        long docCount = segments.stream()
+                .mapToLong(segment -> segment.data().getReader().numDocs())
+                .sum();
+        return PartialAggregate.ofSingleBucket(docCount, partials);
+    }
+
+    /** Returns the finished pass over the matches of {@code query}, or over all documents if that is null. */
+    private AggregationPass executePass(
+            List<Segment> segments, @Nullable JsonNode query, List<Aggregation> aggregations) {
+        AggregationPass pass = createPass(parser.parseQuery(query), query, aggregations);
+        collectMatches(pass, segments);
+        return pass;
     }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.protocol.shard.PointInTimeRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

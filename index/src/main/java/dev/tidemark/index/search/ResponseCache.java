@@ -2,6 +2,8 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
+import dev.tidemark.protocol.shard.ShardSearchResponse;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;

@@ -11,7 +11,6 @@ import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.core.settings.SearchSettings;
 import dev.tidemark.index.runtime.ReadQueue;
-import dev.tidemark.index.search.ShardGetRequest.FoundDocuments;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.LiveSearcher;
@@ -19,6 +18,14 @@ import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.mapping.StoredDocuments;
+import dev.tidemark.protocol.shard.PointInTimeRequest;
+import dev.tidemark.protocol.shard.SearchCancellation;
+import dev.tidemark.protocol.shard.ShardGetRequest;
+import dev.tidemark.protocol.shard.ShardGetRequest.FoundDocuments;
+import dev.tidemark.protocol.shard.ShardInspectRequest;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
+import dev.tidemark.protocol.shard.ShardSearchResponse;
+import dev.tidemark.query.SearchLimits;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
@@ -252,7 +259,7 @@ public final class ShardSearchService implements AutoCloseable {
                 views.add(shardViews
                         .acquireView(shard, watermark)
                         .orElseThrow(() -> new ApiException(
-                                ShardViews.TICK_NOT_HELD_STATUS,
+                                ShardSearchRequest.TICK_NOT_HELD_STATUS,
                                 "tick_not_held_exception",
                                 "shard [" + shard + "] has no reader at seq_no " + watermark)));
             }

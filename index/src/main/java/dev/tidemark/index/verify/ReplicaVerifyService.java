@@ -7,7 +7,7 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.store.Snapshot;
-import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.protocol.verify.DigestList;
 import dev.tidemark.protocol.verify.DocumentDigest;
 import dev.tidemark.protocol.verify.RangeChecksums;
@@ -71,7 +71,7 @@ public final class ReplicaVerifyService implements AutoCloseable {
         }
         HeldTick held = replicas.acquireNewestTick(request.shard(), request.minimumSeqNo())
                 .orElseThrow(() -> new ApiException(
-                        ShardViews.TICK_NOT_HELD_STATUS,
+                        ShardSearchRequest.TICK_NOT_HELD_STATUS,
                         "replica_not_current_exception",
                         "the replica has not reached seq_no [" + request.minimumSeqNo() + "]"));
         // Random, so that the id of a lease from before a restart does not name another snapshot.

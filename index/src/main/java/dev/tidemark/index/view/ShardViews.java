@@ -6,8 +6,6 @@ import java.util.Optional;
 
 /** The readers that an index node holds. Thread-safe. Only {@link #copyViewToDisk} blocks. */
 public interface ShardViews {
-    /** The status of the {@code ApiException} with which an index node declines a read at a tick that it lacks. */
-    int TICK_NOT_HELD_STATUS = 423;
 
     /** Returns the view of {@code shard} at exactly the tick {@code seqNo}, if this node holds it. */
     Optional<ShardView> acquireView(ShardId shard, long seqNo);

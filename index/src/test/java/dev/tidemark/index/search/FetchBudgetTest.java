@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.index.search.FetchBudget.PermitPendingException;
+import dev.tidemark.query.SearchLimits;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

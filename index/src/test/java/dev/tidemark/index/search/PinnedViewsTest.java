@@ -16,6 +16,7 @@ import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.index.view.SnapshotView;
 import dev.tidemark.mapping.StoredDocuments;
+import dev.tidemark.protocol.shard.PointInTimeRequest;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

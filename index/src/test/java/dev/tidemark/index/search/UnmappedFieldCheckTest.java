@@ -14,6 +14,7 @@ import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
+import dev.tidemark.protocol.shard.ShardSearchResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -12,7 +12,7 @@ import java.util.List;
 public final class ReplicaVerifyProtocol {
     private ReplicaVerifyProtocol() {}
 
-    /** Keeps the replica's newest snapshot open. Fails with {@code TICK_NOT_HELD_STATUS} below {@code minimumSeqNo}. */
+    /** Keeps the replica's newest snapshot open. Fails with {@code ShardSearchRequest.TICK_NOT_HELD_STATUS} below {@code minimumSeqNo}. */
     public record SnapshotLeaseRequest(ShardId shard, long minimumSeqNo) implements Request<SnapshotLease> {
         @Override
         public Class<SnapshotLease> getResponseType() {

@@ -15,7 +15,7 @@ import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
@@ -99,7 +99,9 @@ final class IndexNode {
         for (ShardId shard : request.shards()) {
             documents.addAll(readDocuments(shard, request.seqNo())
                     .orElseThrow(() -> new ApiException(
-                            ShardViews.TICK_NOT_HELD_STATUS, "tick_not_held", shard + " lacks " + request.seqNo())));
+                            ShardSearchRequest.TICK_NOT_HELD_STATUS,
+                            "tick_not_held",
+                            shard + " lacks " + request.seqNo())));
         }
         return new ScanResponse(documents);
     }

@@ -3,7 +3,11 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.index.search.aggregation.AggregationCache.Entry;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.execution.DocRange;
-import dev.tidemark.index.search.query.ShardDependentQuery;
+import dev.tidemark.query.aggregation.Aggregation;
+import dev.tidemark.query.aggregation.BucketBudget;
+import dev.tidemark.query.aggregation.DateHistogramAggregation;
+import dev.tidemark.query.aggregation.PartialAggregate;
+import dev.tidemark.query.dsl.ShardDependentQuery;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -58,10 +62,10 @@ public final class AggregationPass {
         keySources = new KeySources(context);
         totals = new AggregatorTree(aggregations, keySources, budget);
         dateRuns = aggregations.size() == 1 && aggregations.getFirst() instanceof DateHistogramAggregation histogram
-                ? histogram.createRuns()
+                ? DateRuns.createRuns(histogram)
                 : null;
         String aggregationsJson = aggregations.stream()
-                .map(aggregation -> aggregation.source)
+                .map(aggregation -> aggregation.getSource())
                 .toList()
                 .toString();
         AggregationCache.Search candidate = new AggregationCache.Search(

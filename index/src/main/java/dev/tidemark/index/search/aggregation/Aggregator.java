@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.query.aggregation.PartialAggregate;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The state of one aggregation on an index node, in all buckets of its parent. It takes a block of documents at a time.
  * Not thread-safe.
  */
-sealed interface Aggregator
-        permits MetricAggregator, CountAggregator, BucketAggregator, ExtendedStatsAggregation.MomentAggregator {
+sealed interface Aggregator permits MetricAggregator, CountAggregator, BucketAggregator, MomentAggregator {
     /**
      * Adds each of the first {@code count} {@code docIds} to the parent bucket with the ordinal at the same index of
      * {@code parents}, or to parent 0 if that is null. Doc ids never decrease within a segment, and {@code count} is at

@@ -1,6 +1,13 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.query.aggregation.Aggregation;
+import dev.tidemark.query.aggregation.BucketAggregation;
+import dev.tidemark.query.aggregation.BucketBudget;
+import dev.tidemark.query.aggregation.CountAggregation;
+import dev.tidemark.query.aggregation.ExtendedStatsAggregation;
+import dev.tidemark.query.aggregation.MetricAggregation;
+import dev.tidemark.query.aggregation.PartialAggregate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +29,18 @@ final class AggregatorTree {
         this.keySources = keySources;
         context = keySources.context;
         this.budget = budget;
-        aggregations.forEach(aggregation -> aggregators.add(aggregation.createAggregator(this)));
+        aggregations.forEach(aggregation -> aggregators.add(createAggregator(aggregation)));
+    }
+
+    Aggregator createAggregator(Aggregation aggregation) {
+        return switch (aggregation) {
+            case MetricAggregation metric -> new MetricAggregator(metric.getInput(), false);
+            case ExtendedStatsAggregation stats ->
+                new MomentAggregator(List.of(
+                        new MetricAggregator(stats.getInput(), false), new MetricAggregator(stats.getInput(), true)));
+            case CountAggregation count -> new CountAggregator(count, this);
+            case BucketAggregation buckets -> new BucketAggregator(buckets, this);
+        };
     }
 
     /** Returns an empty tree with the same keys, whose buckets count against a limit of their own. */

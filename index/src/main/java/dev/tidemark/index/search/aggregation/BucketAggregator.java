@@ -1,6 +1,10 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.query.aggregation.BucketAggregation;
+import dev.tidemark.query.aggregation.Buckets;
+import dev.tidemark.query.aggregation.PartialAggregate;
+import dev.tidemark.query.aggregation.TermList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -13,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Counts documents by parent bucket and key, and passes them to the sub-aggregations with their buckets' ordinals. */
 final class BucketAggregator implements Aggregator {
     private final BucketAggregation aggregation;
-    private final BucketAggregation.KeySource keySource;
+    private final KeySource keySource;
     private final AggregatorTree tree;
     private final List<Aggregator> children;
     private final BucketTable table = new BucketTable();
     private long[] docCounts = new long[0];
-    private BucketAggregation.@Nullable KeyReader reader;
+    private @Nullable KeyReader reader;
 
     /** Counts the current segment's blocks that are entirely in parent 0. */
     private @Nullable OrdinalCounter counter;
@@ -36,9 +40,8 @@ final class BucketAggregator implements Aggregator {
         this.aggregation = aggregation;
         this.tree = tree;
         keySource = tree.keySources.getKeySource(aggregation);
-        children = aggregation.children.stream()
-                .map(child -> child.createAggregator(tree))
-                .toList();
+        children =
+                aggregation.getChildren().stream().map(tree::createAggregator).toList();
     }
 
     @Override

@@ -1,6 +1,9 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.query.aggregation.CountAggregation;
+import dev.tidemark.query.aggregation.HashSample;
+import dev.tidemark.query.aggregation.PartialAggregate;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -51,21 +54,23 @@ final class CountAggregator implements Aggregator {
     }
 
     private ValueReader openSegment(CachedSegment segment) throws IOException {
-        if (aggregation.keyword && aggregation.sampleSize > 0) {
+        if (aggregation.isKeyword() && aggregation.getSampleSize() > 0) {
             termHashes = new TermHashes(
                     segment.getReader(),
-                    aggregation.fieldName,
-                    Objects.requireNonNullElse(aggregation.missingValue, 0L));
+                    aggregation.getFieldName(),
+                    Objects.requireNonNullElse(aggregation.getMissingValue(), 0L));
         }
         return new ValueReader(
                 segment,
-                aggregation.fieldName,
-                aggregation.keyword,
-                aggregation.keyword && aggregation.missingValue != null ? MISSING_ORDINAL : aggregation.missingValue);
+                aggregation.getFieldName(),
+                aggregation.isKeyword(),
+                aggregation.isKeyword() && aggregation.getMissingValue() != null
+                        ? MISSING_ORDINAL
+                        : aggregation.getMissingValue());
     }
 
     private void addValues() throws IOException {
-        if (aggregation.sampleSize == 0 && blockParents == null) {
+        if (aggregation.getSampleSize() == 0 && blockParents == null) {
             counts = ArrayUtil.grow(counts, 1);
             counts[0] += values.count;
             return;
@@ -79,7 +84,7 @@ final class CountAggregator implements Aggregator {
         }
         for (int i = 0; i < values.count; i++) {
             int parent = blockParents == null ? 0 : blockParents[values.rows[i]];
-            if (aggregation.sampleSize == 0) {
+            if (aggregation.getSampleSize() == 0) {
                 counts = ArrayUtil.grow(counts, parent + 1);
                 counts[parent]++;
             } else if (getSample(parent).addHash(BitMixer.mix64(values.values[i]))
@@ -111,7 +116,7 @@ final class CountAggregator implements Aggregator {
     private HashSample getSample(int parent) {
         HashSample sample = samples.get(parent);
         if (sample == null) {
-            sample = new HashSample(aggregation.sampleSize);
+            sample = new HashSample(aggregation.getSampleSize());
             samples.put(parent, sample);
         }
         return sample;

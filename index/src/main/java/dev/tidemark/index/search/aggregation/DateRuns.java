@@ -2,6 +2,9 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.execution.DocRange;
+import dev.tidemark.query.aggregation.DateHistogramAggregation;
+import dev.tidemark.query.aggregation.DateRounding;
+import dev.tidemark.query.aggregation.NumericValues;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +38,7 @@ final class DateRuns {
     /** Returns null unless {@code range} has long runs. A key can occur several times in the result. */
     @Nullable
     SegmentResult countLiveDocuments(DocRange range) throws IOException {
-        HeapColumn column = input.openReader(range.segment()).getColumn();
+        HeapColumn column = ValueReader.openReader(input, range.segment()).getColumn();
         if (column == null || !column.isMonotonic()) {
             return null;
         }
@@ -104,5 +107,12 @@ final class DateRuns {
             }
         }
         return low;
+    }
+
+    /** Returns null if the buckets of {@code histogram} need more than a count of each run of dates. */
+    static @Nullable DateRuns createRuns(DateHistogramAggregation histogram) {
+        return histogram.getChildren().isEmpty() && !histogram.hasHardBounds()
+                ? new DateRuns(histogram.getInput(), histogram.getRounding())
+                : null;
     }
 }

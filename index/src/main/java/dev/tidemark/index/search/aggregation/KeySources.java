@@ -1,9 +1,18 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.search.query.ShardDependentQuery;
+import dev.tidemark.query.aggregation.BucketAggregation;
+import dev.tidemark.query.aggregation.DateHistogramAggregation;
+import dev.tidemark.query.aggregation.FiltersAggregation;
+import dev.tidemark.query.aggregation.HistogramAggregation;
+import dev.tidemark.query.aggregation.NumericValues;
+import dev.tidemark.query.aggregation.RangeAggregation;
+import dev.tidemark.query.aggregation.SingleBucketAggregation;
+import dev.tidemark.query.aggregation.TermsAggregation;
+import dev.tidemark.query.dsl.ShardDependentQuery;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -11,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 /** The key source of each bucket aggregation of one pass. Its aggregator trees share them, so that their keys agree. Not thread-safe. */
 final class KeySources {
     final AggregationContext context;
-    private final IdentityHashMap<BucketAggregation, BucketAggregation.KeySource> sources = new IdentityHashMap<>(4);
+    private final IdentityHashMap<BucketAggregation, KeySource> sources = new IdentityHashMap<>(4);
     private final List<TermKeys> termKeys = new ArrayList<>();
     private final List<Query> filters = new ArrayList<>();
 
@@ -19,8 +28,34 @@ final class KeySources {
         this.context = context;
     }
 
-    BucketAggregation.KeySource getKeySource(BucketAggregation aggregation) {
-        return sources.computeIfAbsent(aggregation, _ -> aggregation.createKeySource(this));
+    KeySource getKeySource(BucketAggregation aggregation) {
+        return sources.computeIfAbsent(aggregation, this::createKeySource);
+    }
+
+    private KeySource createKeySource(BucketAggregation aggregation) {
+        return switch (aggregation) {
+            case TermsAggregation terms ->
+                terms.getNumericInput() instanceof NumericValues input
+                        ? new NumericKeys(input)
+                        : createTermKeys(terms.getFieldName(), terms.getMissingTerm());
+            case RangeAggregation range -> new RangeKeys(range.getInput(), range.getRanges());
+            case HistogramAggregation histogram ->
+                new HistogramKeySource(histogram, context.allowsLargeHistogramKeys());
+            case DateHistogramAggregation histogram ->
+                new DateHistogramKeySource(histogram, new RoundingCache(histogram.getRounding()));
+            case FiltersAggregation multiple -> new FilterKeys(multiple, this);
+            case SingleBucketAggregation single -> createSingleKey(Objects.requireNonNull(single.getFilter()));
+        };
+    }
+
+    private KeySource createSingleKey(JsonNode filter) {
+        Query query = parseFilter(filter);
+        int[] buffer = RowFilter.createBuffer();
+        return segment -> {
+            RowFilter rowFilter = new RowFilter(context.openFilter(query, segment), buffer);
+            // No one else writes the keys' values, so they stay 0.
+            return (docIds, count, keys) -> keys.count = rowFilter.selectRows(docIds, count, keys.rows);
+        };
     }
 
     Query parseFilter(JsonNode filter) {
@@ -28,7 +63,7 @@ final class KeySources {
         return filters.getLast();
     }
 
-    TermKeys createTermKeys(String fieldName, @Nullable String missingTerm) {
+    private TermKeys createTermKeys(String fieldName, @Nullable String missingTerm) {
         termKeys.add(new TermKeys(TermNumbering.ofField(fieldName), fieldName, missingTerm, context::addBytes));
         return termKeys.getLast();
     }

@@ -2,6 +2,9 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.mapping.NumericType;
+import dev.tidemark.query.aggregation.NumericValues;
+import dev.tidemark.query.aggregation.PartialAggregate;
+import dev.tidemark.query.aggregation.Statistics;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +29,7 @@ final class MetricAggregator implements Aggregator {
     public void collectBlock(CachedSegment segment, int[] docIds, int @Nullable [] parents, int count)
             throws IOException {
         if (reader == null) {
-            reader = input.openReader(segment);
+            reader = ValueReader.openReader(input, segment);
         }
         blockParents = parents;
         growArrays(parents, count);

@@ -1,6 +1,8 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.query.aggregation.NumericValues;
+import dev.tidemark.query.aggregation.RangeAggregation;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Finds the ranges that contain a document's values, by comparing encoded values. Not thread-safe. */
-final class RangeKeys implements BucketAggregation.KeySource {
+final class RangeKeys implements KeySource {
     /** Up to this many ranges, a vectorized pass for each is cheaper than a binary search for each value. */
     private static final int MAX_SCANNED_RANGE_COUNT = 16;
 
@@ -57,11 +59,11 @@ final class RangeKeys implements BucketAggregation.KeySource {
     }
 
     @Override
-    public BucketAggregation.KeyReader openSegment(CachedSegment segment) throws IOException {
+    public KeyReader openSegment(CachedSegment segment) throws IOException {
         if (rangeKeys.length == 0) {
             return (_, _, _) -> {};
         }
-        ValueReader reader = input.openReader(segment);
+        ValueReader reader = ValueReader.openReader(input, segment);
         if (reader.isSingleValued() && disjoint) {
             return (docIds, count, keys) -> {
                 reader.readBlock(docIds, count, keys);

@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.query.aggregation.DateRounding;
+
 /**
  * Remembers the buckets of short time spans, because rounding by a calendar costs tens of nanoseconds. Not thread-safe.
  */

@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.query.aggregation.TermList;
+import dev.tidemark.query.aggregation.TermPool;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Converts the ordinals of a keyword field to bucket keys, for one search. A key is the term's number in the node's
  * {@link TermNumbering}; a term without one gets a negative key that only this search knows. Not thread-safe.
  */
-final class TermKeys implements BucketAggregation.KeySource {
+final class TermKeys implements KeySource {
     /** A lookup decompresses a block of 64 terms, which costs about as much as decoding this many in order. */
     private static final int TERMS_PER_LOOKUP = 16;
 
@@ -79,12 +81,12 @@ final class TermKeys implements BucketAggregation.KeySource {
     }
 
     @Override
-    public BucketAggregation.KeyReader openSegment(CachedSegment segment) throws IOException {
+    public KeyReader openSegment(CachedSegment segment) throws IOException {
         ValueReader reader = new ValueReader(segment, fieldName, true, missingKey == null ? null : MISSING_ORDINAL);
         Dictionary dictionary = new Dictionary(segment.getReader());
         if (reader.isSingleValued()) {
             HeapColumn column = reader.getColumn();
-            return new BucketAggregation.KeyReader() {
+            return new KeyReader() {
                 @Override
                 public void readKeys(int[] docIds, int count, RowBlock keys) throws IOException {
                     reader.readBlock(docIds, count, keys);

@@ -3,6 +3,8 @@ package dev.tidemark.index.search.aggregation;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
+import dev.tidemark.query.aggregation.TermList;
+import dev.tidemark.query.aggregation.TermPool;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.BytesRef;

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.mapping.NumericType;
+import dev.tidemark.query.aggregation.NumericValues;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
@@ -118,5 +119,10 @@ final class ValueReader {
             values[valueCount++] = missingValue;
         }
         return valueCount;
+    }
+
+    static ValueReader openReader(NumericValues input, CachedSegment segment) throws IOException {
+        return new ValueReader(
+                segment, input.fieldName(), false, input.missingValue(), input.type() != input.storedType());
     }
 }

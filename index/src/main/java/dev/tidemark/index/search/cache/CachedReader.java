@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.query.dsl.InterruptibleTerms;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

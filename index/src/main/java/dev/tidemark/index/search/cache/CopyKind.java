@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.query.dsl.GeoKeys;
 import java.io.IOException;
 import java.util.Set;
 import org.apache.lucene.index.DocValuesType;
@@ -46,7 +47,7 @@ enum CopyKind {
             case POSTINGS -> PostingsCopier.copyField(segment, fieldName, 3 * estimatedBytes);
             case COLUMN -> HeapColumn.copyField(segment, fieldName);
             case NUMBER_INDEX -> ValueIndex.indexField(segment, fieldName, value -> value);
-            case GEO_INDEX -> ValueIndex.indexField(segment, fieldName, ValueIndex::computeGeoKey);
+            case GEO_INDEX -> ValueIndex.indexField(segment, fieldName, GeoKeys::computeGeoKey);
         };
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.query.dsl.ShardSearcher;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The searcher of one search in one shard. Its statistics count live documents only, so a score depends on the watermark
  * alone, and not on which deleted documents a replica has merged away. See journal/live-statistics.md.
  */
-public final class LiveSearcher extends IndexSearcher {
+public final class LiveSearcher extends ShardSearcher {
     /** Stands for a term of deleted documents only, since Lucene accepts no frequency of 0. */
     private static final TermStatistics DELETED_TERM = new TermStatistics(new BytesRef(), 1, 2);
 
@@ -54,8 +55,7 @@ public final class LiveSearcher extends IndexSearcher {
     }
 
     private LiveSearcher(IndexSearcher base, CachedShard shard, Runnable deadlineCheck, Map<Term, ShardTerm> terms) {
-        // With an executor, Lucene does not group the segments into slices at once.
-        super(base.getTopReaderContext(), Runnable::run);
+        super(base.getTopReaderContext());
         this.terms = terms;
         this.shard = shard;
         this.deadlineCheck = deadlineCheck;
@@ -83,7 +83,18 @@ public final class LiveSearcher extends IndexSearcher {
         return shard.getStatistics(fieldName, deadlineCheck).normalization();
     }
 
-    /** Returns the number of tokens in the field of all live documents, or 1 if there is none. */
+    @Override
+    public List<Term> listCompletions(Term prefix, int maxCount) throws IOException {
+        return TermExpansions.listCompletions(this, prefix, maxCount);
+    }
+
+    @Override
+    public List<SimilarTerm> listSimilarTerms(Term term, int editCount, int prefixLength, boolean transpositions)
+            throws IOException {
+        return TermExpansions.listSimilarTerms(this, term, editCount, prefixLength, transpositions);
+    }
+
+    @Override
     public long countTokens(String fieldName) throws IOException {
         return shard.getStatistics(fieldName, deadlineCheck).tokenCount();
     }

@@ -2,9 +2,9 @@ package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
-import dev.tidemark.index.search.query.FunctionScoreQuery.ScoreFunction;
-import dev.tidemark.index.search.query.ScoreFormula;
-import dev.tidemark.index.search.query.ValueFunction;
+import dev.tidemark.query.dsl.FunctionScoreQuery.ScoreFunction;
+import dev.tidemark.query.dsl.ScoreFormula;
+import dev.tidemark.query.dsl.ValueFunction;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package dev.tidemark.index.search.execution;
 
-import dev.tidemark.index.search.query.ColumnQuery;
-import dev.tidemark.index.search.query.CrossFieldTerms;
-import dev.tidemark.index.search.query.FunctionScoreQuery;
-import dev.tidemark.index.search.query.ShardDependentQuery;
+import dev.tidemark.query.dsl.ColumnQuery;
+import dev.tidemark.query.dsl.CrossFieldTerms;
+import dev.tidemark.query.dsl.FunctionScoreQuery;
+import dev.tidemark.query.dsl.ShardDependentQuery;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

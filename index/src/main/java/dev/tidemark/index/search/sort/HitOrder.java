@@ -34,9 +34,13 @@ public final class HitOrder {
     private final int scoreIndex;
     private final int seqNoIndex;
 
-    HitOrder(List<SortColumn> requested, List<SortColumn> indexColumns, Object @Nullable [] searchAfter) {
+    HitOrder(
+            List<SortColumn> requested,
+            boolean relevanceOrder,
+            List<SortColumn> indexColumns,
+            Object @Nullable [] searchAfter) {
         List<SortColumn> all = new ArrayList<>(requested.isEmpty() ? List.of(RELEVANCE) : requested);
-        relevanceOrder = all.equals(List.of(RELEVANCE));
+        this.relevanceOrder = relevanceOrder;
         requestedCount = all.size();
         scoreIndex = Math.max(all.indexOf(RELEVANCE), all.indexOf(new SortColumn.Score(false)));
         for (SortColumn column : indexColumns) {
@@ -57,10 +61,6 @@ public final class HitOrder {
 
     public long getSeqNo(Object[] values) {
         return (Long) values[seqNoIndex];
-    }
-
-    public boolean isRelevanceOrder() {
-        return relevanceOrder;
     }
 
     boolean needsScores() {

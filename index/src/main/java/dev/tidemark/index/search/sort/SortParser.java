@@ -1,9 +1,7 @@
 package dev.tidemark.index.search.sort;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.index.search.query.Distances;
 import dev.tidemark.index.search.sort.SortColumn.Mode;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.GeoPoint;
@@ -13,6 +11,8 @@ import dev.tidemark.mapping.NumericType;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.SortKey;
 import dev.tidemark.mapping.StoredDocuments;
+import dev.tidemark.query.SortElement;
+import dev.tidemark.query.dsl.Distances;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,15 +34,9 @@ public final class SortParser {
     public HitOrder parseOrder(List<JsonNode> sort, @Nullable JsonNode searchAfter) {
         try {
             List<SortColumn> requested = new ArrayList<>();
-            for (JsonNode element : sort) {
-                if (element.isString()) {
-                    requested.add(parseColumn(element.asString(), Json.MAPPER.createObjectNode()));
-                } else if (element.isObject()) {
-                    element.forEachEntry((name, options) -> requested.add(parseColumn(name, options)));
-                } else {
-                    throw new IllegalArgumentException("an element of [sort] must be a field name or an object");
-                }
-            }
+            List<SortElement> elements = SortElement.parseElements(sort);
+            elements.forEach(
+                    element -> requested.add(parseColumn(element.name(), element.descending(), element.options())));
             if (requested.size() > MAX_ELEMENT_COUNT) {
                 throw new IllegalArgumentException("[sort] has more than " + MAX_ELEMENT_COUNT + " elements");
             }
@@ -50,7 +44,10 @@ public final class SortParser {
             schema.getSortKeys().forEach(key -> indexColumns.add(createColumn(key)));
             indexColumns.add(new SortColumn.SeqNo(false));
             return new HitOrder(
-                    requested, indexColumns, searchAfter == null ? null : parseValues(searchAfter, requested));
+                    requested,
+                    SortElement.isRelevanceOrder(elements),
+                    indexColumns,
+                    searchAfter == null ? null : parseValues(searchAfter, requested));
         } catch (IllegalArgumentException e) {
             throw ApiException.illegalArgument("invalid [sort] or [search_after]: " + e.getMessage());
         }
@@ -69,14 +66,7 @@ public final class SortParser {
         return values;
     }
 
-    private SortColumn parseColumn(String name, JsonNode json) {
-        JsonObjectReader options = new JsonObjectReader(
-                json.isString() ? Json.MAPPER.createObjectNode().set("order", json) : json,
-                "sort." + name,
-                "x_content_parse_exception");
-        boolean descending = name.equals("_score")
-                ? options.getChoice("order", "desc", "asc").equals("desc")
-                : options.getChoice("order", "asc", "desc").equals("desc");
+    private SortColumn parseColumn(String name, boolean descending, JsonObjectReader options) {
         SortColumn column = switch (name) {
             case "_score" -> new SortColumn.Score(descending);
             case "_doc", "_shard_doc", StoredDocuments.SEQ_NO_FIELD -> new SortColumn.SeqNo(descending);

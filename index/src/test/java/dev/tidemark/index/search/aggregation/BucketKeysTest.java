@@ -7,6 +7,7 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.SegmentCache;
+import dev.tidemark.query.aggregation.DateRounding;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

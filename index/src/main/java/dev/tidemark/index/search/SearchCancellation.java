@@ -1,6 +1,0 @@
-package dev.tidemark.index.search;
-
-import dev.tidemark.transport.Message;
-
-/** Stops the sender's search {@code searchId}, whose client has disconnected. */
-public record SearchCancellation(long searchId) implements Message {}

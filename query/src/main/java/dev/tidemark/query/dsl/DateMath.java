@@ -1,0 +1,94 @@
+package dev.tidemark.query.dsl;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.mapping.DateFormat;
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the dates of a query, such as {@code now-1d/d} and {@code 2026-01-31||+1M}. */
+public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
+    private static final int MAX_OPERATIONS_LENGTH = 1024;
+    private static final Pattern OPERATION = Pattern.compile("(?:/|([+-])(\\d{0,9}))([yMwdhHms])");
+
+    public static ZoneId readZone(JsonObjectReader parameters) {
+        try {
+            return ZoneId.of(parameters.getString("time_zone", "Z"));
+        } catch (DateTimeException e) {
+            throw ApiException.illegalArgument("invalid [time_zone]: " + e.getMessage());
+        }
+    }
+
+    static boolean isRelative(@Nullable String text) {
+        return text != null && text.startsWith("now");
+    }
+
+    /** Returns the first millisecond that {@code text} denotes, or the last one if {@code roundUp} is set. */
+    public long evaluateMillis(String text, boolean roundUp) {
+        try {
+            int separator = text.indexOf("||");
+            if (isRelative(text)) {
+                return applyOperations(nowMillis, text.substring("now".length()), roundUp);
+            }
+            return separator < 0
+                    ? format.parseMillis(text, roundUp, zone)
+                    : applyOperations(
+                            format.parseMillis(text.substring(0, separator), false, zone),
+                            text.substring(separator + 2),
+                            roundUp);
+        } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
+            throw new ApiException(400, "parse_exception", String.valueOf(e.getMessage()));
+        }
+    }
+
+    private long applyOperations(long millis, String operations, boolean roundUp) {
+        if (operations.length() > MAX_OPERATIONS_LENGTH) {
+            throw new IllegalArgumentException("date math has more than " + MAX_OPERATIONS_LENGTH + " characters");
+        }
+        ZonedDateTime time = Instant.ofEpochMilli(millis).atZone(zone);
+        Matcher matcher = OPERATION.matcher(operations);
+        for (int position = 0; position < operations.length(); position = matcher.end()) {
+            if (!matcher.region(position, operations.length()).lookingAt()) {
+                throw new IllegalArgumentException("invalid date math [" + operations + "]");
+            }
+            ChronoUnit unit = parseUnit(matcher.group(3));
+            if (matcher.group(1) != null) {
+                time = time.plus(
+                        Long.parseLong(matcher.group(1) + (matcher.group(2).isEmpty() ? "1" : matcher.group(2))), unit);
+            } else {
+                time = roundUp
+                        ? roundDown(time, unit).plus(1, unit).minus(1, ChronoUnit.MILLIS)
+                        : roundDown(time, unit);
+            }
+        }
+        return time.toInstant().toEpochMilli();
+    }
+
+    private static ChronoUnit parseUnit(String symbol) {
+        return switch (symbol) {
+            case "y" -> ChronoUnit.YEARS;
+            case "M" -> ChronoUnit.MONTHS;
+            case "w" -> ChronoUnit.WEEKS;
+            case "d" -> ChronoUnit.DAYS;
+            case "m" -> ChronoUnit.MINUTES;
+            case "s" -> ChronoUnit.SECONDS;
+            default -> ChronoUnit.HOURS;
+        };
+    }
+
+    private static ZonedDateTime roundDown(ZonedDateTime time, ChronoUnit unit) {
+        return switch (unit) {
+            case YEARS -> time.withDayOfYear(1).truncatedTo(ChronoUnit.DAYS);
+            case MONTHS -> time.withDayOfMonth(1).truncatedTo(ChronoUnit.DAYS);
+            case WEEKS -> time.with(DayOfWeek.MONDAY).truncatedTo(ChronoUnit.DAYS);
+            default -> time.truncatedTo(unit);
+        };
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tidemark.query.dsl;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.IndexReaderContext;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.IndexSearcher;
+
+/** The terms and statistics of one shard, from which a {@link ShardDependentQuery} is expanded. */
+public abstract class ShardSearcher extends IndexSearcher {
+    /** A term and its similarity, as in Lucene's {@code FuzzyQuery}. */
+    public record SimilarTerm(Term term, float similarity) {}
+
+    protected ShardSearcher(IndexReaderContext context) {
+        // With an executor, Lucene does not group the segments into slices at once.
+        super(context, Runnable::run);
+    }
+
+    /** Returns the number of tokens in the field of all live documents, or 1 if there is none. */
+    public abstract long countTokens(String fieldName) throws IOException;
+
+    /** Returns the first {@code maxCount} terms of live documents that start with {@code prefix}. */
+    public abstract List<Term> listCompletions(Term prefix, int maxCount) throws IOException;
+
+    /** Returns the terms within {@code editCount} edits of {@code term}, also of deleted documents: the most similar first, then in term order. */
+    public abstract List<SimilarTerm> listSimilarTerms(
+            Term term, int editCount, int prefixLength, boolean transpositions) throws IOException;
+}

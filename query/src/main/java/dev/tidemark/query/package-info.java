@@ -1,0 +1,2 @@
+/** Parsing a search, and reducing its results. */
+package dev.tidemark.query;
