@@ -32,6 +32,8 @@ final class CandidateSelector {
         /** It answers neither at the point nor at the tick. */
         LOST,
         HOLDS,
+        /** Only of the whole region: no index holds the tick, but one has been deleted since the point. */
+        DELETES_INDEX,
         /** It will hold the tick. */
         BLOCKS,
         /** It can answer at the point, now or later, but not at the tick. Only another index moves the point past it. */
@@ -100,10 +102,21 @@ final class CandidateSelector {
         liveReplicas
                 .values()
                 .forEach(replicas -> replicas.values().forEach(replica -> ticks.addAll(replica.heldTicks())));
-        return ticks.headSet(syncedTick, true).descendingSet().stream()
-                .takeWhile(tick -> tick.seqNo() > point.seqNo())
-                .filter(tick -> collectRegionVote(tick, mayReturn) == Vote.HOLDS)
-                .findFirst();
+        // A deletion justifies only its first tick. A later one could pass a cutover to a lost shard.
+        Optional<Tick> deletionTick = Optional.empty();
+        for (Tick tick : ticks.headSet(syncedTick, true).descendingSet()) {
+            if (tick.seqNo() <= point.seqNo()) {
+                break;
+            }
+            Vote vote = collectRegionVote(tick, mayReturn);
+            if (vote == Vote.HOLDS) {
+                return Optional.of(tick);
+            }
+            if (vote == Vote.DELETES_INDEX) {
+                deletionTick = Optional.of(tick);
+            }
+        }
+        return deletionTick;
     }
 
     /** Judges a peer's candidate only by what is reported: to a relay that has just started, every dead node may return. */
@@ -149,7 +162,10 @@ final class CandidateSelector {
                         .isEmpty())
                 .anyMatch(index -> liveReplicas.keySet().stream().anyMatch(shard -> shard.indexId() == index.id()));
         boolean restoresIndex = !abstained && catalog.indexes().stream().anyMatch(this::isRestoredAfterPoint);
-        return held || deletesServedIndex || restoresIndex ? Vote.HOLDS : Vote.ABSTAINS;
+        if (held || restoresIndex) {
+            return Vote.HOLDS;
+        }
+        return deletesServedIndex ? Vote.DELETES_INDEX : Vote.ABSTAINS;
     }
 
     /** The backfill of a restored index can take hours, in which other indexes must stay fresh. So its shards begin as lost ones. */
