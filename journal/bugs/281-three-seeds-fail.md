@@ -1,14 +1,16 @@
-# 281. Three simulated runs fail, with no established cause
+# 281. No request reached a drained log node that still led
 
-**Found by** the simulation, among 20,000 seeds. None has been shown on real processes, and the simulated home or a checker may be at fault.
+**Found by** the simulation, in seeds 4012462 and 4014399 of 20,000. The third failure of that run, seed 4019394, is [332](332-deletion-passes-later-cutover.md). It has not been shown on real processes.
 
-| seed | how it shows |
-| --- | --- |
-| 4012462, 4014399 | A log node has been drained. The leader then emits no tick for 3 s, so no region is fresh. |
-| 4019394 | During a rollback and a partition of an index node, a region publishes a point although one shard has held no tick since its cutover (I8). |
+**How it showed.** A log node had been drained. Home then saved no write for 3 s, and no region could bound its lag.
 
-**From reading.** The first two have `timer_scale` 2 and seem to follow a change of leader, while the checker's limit is not scaled. In the third, an index was probably deleted. That may move the point, but `CutoverChecker` has no such case.
+**Cause.** The drained state starts a node's removal from the Raft group, so for a while the node can lead, or be elected. `RoutingHomeClient` ignored every hint to a drained node. A real leader usually hands over at its next
+poll, within 250 ms. But `MembershipPlanner` first admits any joining member, and plans no removal that leaves no active majority. By reading, writes then stopped for that whole time.
 
-**Fix.** None was attempted.
+**Wrong guesses.** That the leader emitted no ticks: it had no writes. That the checker's limit should follow `timer_scale`. That the simulated group keeps a drained leader for too long.
 
-**Test.** `ClusterSimulationTest.reproducesAnOpenBug` expects the failures.
+**Fix.** A client follows a hint to any node with the role `log`. It tries a drained one only while it presumes it to lead.
+
+**Test.** `RecoveryScenarioTest.drainedLeaderServesUntilItLeavesTheGroup`.
+
+**Cost.** None.

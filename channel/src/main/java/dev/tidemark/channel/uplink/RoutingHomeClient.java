@@ -2,7 +2,10 @@ package dev.tidemark.channel.uplink;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.protocol.home.HomeClient;
@@ -74,8 +77,9 @@ public final class RoutingHomeClient implements HomeClient {
 
     /** Returns the presumed leader or the next responsive log node, or null if there is no way to any. */
     private @Nullable Address selectTarget() {
-        List<String> logNodes = context.getTopology().listLogNodes();
-        int first = Math.max(0, logNodes.indexOf(presumedLeader));
+        String leader = presumedLeader;
+        List<String> logNodes = listCandidates(leader);
+        int first = Math.max(0, logNodes.indexOf(leader));
         List<String> via = routeToHome;
         for (int i = 0; i < logNodes.size(); i++) {
             String node = logNodes.get((first + i) % logNodes.size());
@@ -92,6 +96,16 @@ public final class RoutingHomeClient implements HomeClient {
             }
         }
         return null;
+    }
+
+    /** Returns the log nodes, and {@code leader} even if it is drained: it leads until its removal from the Raft group begins. */
+    private List<String> listCandidates(String leader) {
+        Topology topology = context.getTopology();
+        return topology.nodes().stream()
+                .filter(node -> node.hasRole(Role.LOG))
+                .map(NodeSpec::name)
+                .filter(node -> node.equals(leader) || topology.getState(node) != NodeState.DRAINED)
+                .toList();
     }
 
     /** Returns whether the calls of this client have found no way to a log node for the whole timeout. */
@@ -236,7 +250,7 @@ public final class RoutingHomeClient implements HomeClient {
 
         /** Only the first hint is followed at once, because hints form cycles during an election. */
         private void followHint(String node, String hint) {
-            if (context.getTopology().listLogNodes().contains(hint)) {
+            if (listCandidates(hint).contains(hint)) {
                 presumedLeader = hint;
                 // A first hint to a responsive node is usually right.
                 if (redirected || !context.endpoint().isResponsive(hint)) {

@@ -33,6 +33,7 @@ final class LogGroup {
     private @Nullable LogNode leader;
     private long term;
     private int missedHeartbeatCount;
+    private boolean removalsSuspended;
 
     LogGroup(Simulation simulation, Consumer<LogEntry> commitListener, Supplier<Topology> committedTopology) {
         this.committedTopology = committedTopology;
@@ -50,6 +51,11 @@ final class LogGroup {
 
     boolean hasLeftGroup(String node) {
         return formerMembers.contains(node);
+    }
+
+    /** Keeps drained nodes in the group, as Raft does while a new member catches up. */
+    void suspendRemovals() {
+        removalsSuspended = true;
     }
 
     long getTerm() {
@@ -111,8 +117,9 @@ final class LogGroup {
     private void maybeRemoveMember() {
         List<String> logNodes = committedTopology.get().listLogNodes();
         members.keySet().stream()
-                .filter(node ->
-                        !logNodes.contains(node) && simulation.getRandom().nextInt(MEAN_REMOVAL_HEARTBEAT_COUNT) == 0)
+                .filter(node -> !removalsSuspended
+                        && !logNodes.contains(node)
+                        && simulation.getRandom().nextInt(MEAN_REMOVAL_HEARTBEAT_COUNT) == 0)
                 .findFirst()
                 .ifPresent(node -> {
                     if (findLeader().equals(Optional.of(node))) {
