@@ -21,7 +21,7 @@ public final class CheckedShard implements ChannelClient.Listener {
     private long seqNo;
     private int gapCount;
 
-    CheckedShard(TestHistory history, ChannelClient client, ShardFilter filter) {
+    public CheckedShard(TestHistory history, ChannelClient client, ShardFilter filter) {
         this.history = history;
         this.filter = filter;
         this.subscription = client.subscribe(0, History.EMPTY, filter, this);

@@ -219,6 +219,12 @@ public final class SegmentLog implements AutoCloseable {
         });
     }
 
+    /** Maps the next consecutive batches in the segments on the disk executor. Those before a re-seed may belong to another history. */
+    public <T> CompletableFuture<T> readStoredBatches(long afterSeqNo, Function<List<Batch>, T> mapper) {
+        return CompletableFuture.supplyAsync(
+                () -> mapper.apply(collectBatches(afterSeqNo, store::readBatches)), diskExecutor);
+    }
+
     /** Reads the catalog that was current at {@code seqNo}, if a segment holds the next record. */
     public CompletableFuture<Optional<Catalog>> readCatalog(long seqNo) {
         return CompletableFuture.supplyAsync(() -> store.readCatalog(seqNo), diskExecutor);

@@ -27,7 +27,12 @@ public interface RegionLink {
             Catalog latestCatalog,
             Tick latestTick,
             Map<String, List<ReplicaStatus>> replicas,
-            long confirmedNanos) {}
+            long confirmedNanos) {
+        /** Returns whether the relays have passed a re-seed that the point has yet to pass. */
+        public boolean isPointSuperseded() {
+            return point.seqNo() < latestCatalog.history().reseedSeqNo();
+        }
+    }
 
     /** Sets a replica's status, and reports at once if its held ticks or its state changed. */
     void updateReplica(ReplicaStatus status);

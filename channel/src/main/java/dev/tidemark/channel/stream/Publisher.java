@@ -99,6 +99,7 @@ public final class Publisher implements AutoCloseable {
         endpoint.onMessage(Credit.class, loop, this::handleCredit);
         endpoint.onMessage(Unsubscribe.class, loop, (_, message) -> subscriptions.remove(message.subscriptionId()));
         endpoint.onMessage(SourceQuery.class, loop, this::handleQuery);
+        endpoint.onRequest(ReplayRequest.class, loop, (_, request) -> request.readPage(log));
         endpoint.onRequest(
                 StartPointRequest.class,
                 loop,

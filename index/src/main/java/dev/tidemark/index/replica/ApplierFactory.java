@@ -1,6 +1,8 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.channel.client.SupersededLogClient;
 import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
@@ -56,6 +58,11 @@ record ApplierFactory(
 
     /** Subscribes {@code writer} after {@code start}. With {@code empty}, it has no documents. */
     ShardApplier startApplier(ShardWriter writer, StreamPosition start, boolean empty, ShardApplier.Owner owner) {
+        return startApplier(services.channel(), writer, start, empty, owner);
+    }
+
+    private ShardApplier startApplier(
+            ChannelClient channel, ShardWriter writer, StreamPosition start, boolean empty, ShardApplier.Owner owner) {
         TaskScope scope = replicaScope.createChild();
         BackfillProgress progress = start.backfill();
         Backfill backfill = progress == null
@@ -63,7 +70,7 @@ record ApplierFactory(
                 : new Backfill(
                         createBackfillEnvironment(), scope, shard, selectSource(progress), writer, progress, empty);
         ShardApplier.Environment environment = new ShardApplier.Environment(
-                services.channel(),
+                channel,
                 getExecutors().live(),
                 services.metrics(),
                 services.context().loop()::getNanoTime);
@@ -75,6 +82,18 @@ record ApplierFactory(
                 start,
                 backfill,
                 owner);
+    }
+
+    /** Subscribes {@code writer} after the exact position {@code start}, at least through the read point. */
+    ShardApplier startPointApplier(ShardWriter writer, StreamPosition start, ShardApplier.Owner owner) {
+        RegionLink.View view = viewSupplier.get();
+        ChannelClient channel = view.isPointSuperseded()
+                ? new SupersededLogClient(
+                        services.context(),
+                        view.point().seqNo(),
+                        view.pointCatalog().history())
+                : services.channel();
+        return startApplier(channel, writer, start, false, owner);
     }
 
     private Backfill.Environment createBackfillEnvironment() {

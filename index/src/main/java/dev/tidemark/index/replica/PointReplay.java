@@ -1,6 +1,7 @@
 package dev.tidemark.index.replica;
 
 import dev.tidemark.channel.Checkpoint;
+import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.apply.HeldTicks;
 import dev.tidemark.index.apply.ShardApplier;
@@ -24,6 +25,7 @@ final class PointReplay implements ShardApplier.Owner {
     private final ApplierFactory factory;
     private final HeldTicks heldTicks;
     private final long pointSeqNo;
+    private final boolean pointSuperseded;
     private Runnable stopAction = () -> {};
     private boolean stopped;
 
@@ -38,6 +40,7 @@ final class PointReplay implements ShardApplier.Owner {
         this.factory = factory;
         this.heldTicks = heldTicks;
         this.pointSeqNo = pointSeqNo;
+        pointSuperseded = factory.viewSupplier().get().isPointSuperseded();
         StreamPosition start = base == null ? factory.getInitialPosition() : StreamPosition.ofState(base.state());
         LOG.info("Shard {} reopens the read point {} from seqNo {}", factory.shard(), pointSeqNo, start.seqNo());
         commitManager.submitTask(() -> storage.openWriter(base), writer -> startApplier(writer, start));
@@ -66,6 +69,11 @@ final class PointReplay implements ShardApplier.Owner {
         stop();
     }
 
+    /** Returns whether the point has moved, or a re-seed has since ended the subscriptions that lead to it. */
+    boolean isObsolete(RegionLink.View view) {
+        return view.point().seqNo() != pointSeqNo || view.isPointSuperseded() != pointSuperseded;
+    }
+
     void stop() {
         if (!stopped) {
             stopped = true;
@@ -78,7 +86,7 @@ final class PointReplay implements ShardApplier.Owner {
             releaseResource(writer);
             return;
         }
-        ShardApplier applier = factory.startApplier(writer, start, false, this);
+        ShardApplier applier = factory.startPointApplier(writer, start, this);
         stopAction = () -> applier.stop(_ -> releaseResource(writer));
     }
 

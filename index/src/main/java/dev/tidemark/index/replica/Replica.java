@@ -254,16 +254,18 @@ final class Replica {
 
     private void maybeReplayPoint(RegionSnapshot region) {
         long pointSeqNo = region.getPointSeqNo();
-        if (pointReplay != null && pointReplay.getPointSeqNo() != pointSeqNo) {
+        if (pointReplay != null && pointReplay.isObsolete(region.getView())) {
             replayedPointMissing = !heldTicks.containsTick(pointReplay.getPointSeqNo());
             pointReplay.stop();
             pointReplay = null;
         }
         replayedPointMissing &= !heldTicks.containsTick(pointSeqNo);
         StreamPosition position = feed.findPosition().orElse(null);
+        // After a re-seed, no subscription, copy or backfill takes the feed to the old point (I5).
+        boolean feedEnded = feed.isRestoring() && region.getView().isPointSuperseded();
         if (pointReplay != null
                 || position == null
-                || position.seqNo() <= pointSeqNo
+                || (position.seqNo() <= pointSeqNo && !feedEnded)
                 || heldTicks.containsTick(pointSeqNo)
                 || !host.getPointHistory().isUnchangedFor(POINT_REPLAY_DELAY)
                 || !region.isReadAtPoint(shard)) {
