@@ -11,15 +11,21 @@ read point to one of those writes. The replica discarded its state, and the regi
 - A replica that reopened its commit subscribed to the third relay again, the only one without a gap there. It received the same records, and failed again.
 - A backfill kept asking the first responsive relay, although that had no route to home and its peers had one. This needs no restore.
 
-**Fix, not merged.** It changes the read point, and has not been verified in full, so it is only a [patch](275-lost-tick-published-after-restore.patch), with the tests and the model below. The script is expected to fail.
-A proposal names the epoch of its tick, and both relays compare it with their logs. A shard ignores a relay that conflicts with two voters whose history the shard could follow. After a 503, a backfill asks the next relay.
+**Fix.** A proposal names the epoch of its tick, and both relays compare it with their logs. A shard ignores a relay that conflicts with the index node's view of the region, by which the replica would fail. After a 503, a
+backfill asks the next relay.
 
-**Tests.** `ServedHistoryTest.publishesNoLostTickAfterPassingARestore`, `RelayTreeTest.shardIgnoresAVoterThatHasAnotherHistoryThanBothPeers`, `RelayTreeTest.backfillLeavesARelayThatHasNoRouteToHome`, `models/lost_tick.pml`, and
-`readpoint_lost_tick_published_after_restore.py`, also with `--proposal`.
+**Tests.** `LostTickTest` restores home in the cluster simulation; `-Dlost.tick.seeds` sets its count of seeds. `ServedHistoryTest.publishesNoLostTickAfterPassingARestore`,
+`RelayTreeTest.backfillLeavesARelayThatHasNoRouteToHome`, `models/lost_tick.pml`, and `readpoint_lost_tick_published_after_restore.py`, also with `--proposal`.
 
-**Cost.** One component of a message that 0.2.0 does not have. The region follows home without the writes that it never served, which remain only in the third relay's log. That relay keeps its
-history until a re-seed, or until its `relay` directory is deleted.
+**Cost.** One component of a message. A proposal of release 0.3.0 lacks it, and is compared by position as before. The region follows home without the writes that it never served, which remain only in the third relay's
+log. That relay keeps its history until a re-seed, or until its `relay` directory is deleted.
 
-**Tried in vain.** A check only in the accepting relay: the third relay then accepted the lost tick from the others, as the model and the test showed. The epoch alone left the 503, by the second cause.
+**Tried in vain.**
 
-**Not covered.** If both histories have a catalog at the same position, a proposing relay takes a replica's lost tick after it for its own.
+- A check only in the accepting relay: the third relay then accepted the lost tick from the others, as the model and the test showed. The epoch alone left the 503, by the second cause.
+- Ignoring a relay that both other voters contradict. The two pass the restore at different times, and the first already makes the replica fail. In all 20 simulated runs, the replica then received the lost records again.
+- The first scenario restored home as soon as the relays returned. In 2 of 100 seeds a replica was still reopening the point, and that subscription received lost records after it, which the checker no longer knew. The
+  scenario now waits for that.
+
+**Not covered.** If both histories have a catalog at the same position, and the new history's epoch there also spans the lost ticks, a proposing relay takes a replica's lost tick for its own. A restore cannot cause that,
+because its epoch ends with its own tick. By reading, rolled-back disks can.

@@ -83,6 +83,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         positionExecutor,
                         channel::isReceiving,
                         view -> {
+                            channel.observeView(view);
                             // The manager opens and reports no replica before its first view. Views repeat.
                             if (warmedUp.isDone() || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
                                 listener.accept(view);

@@ -52,7 +52,15 @@ public final class BackfillClient {
         for (int i = 0; i < relays.size(); i++) {
             String relay = relays.get((first + i) % relays.size());
             if (context.endpoint().isResponsive(relay)) {
-                return callRelay(context, relay, paced);
+                String nextRelay = relays.get((first + i + 1) % relays.size());
+                // A relay without a route to home can name no WAN relay, although its peers may have one.
+                return callRelay(context, relay, paced).whenComplete((_, failure) -> {
+                    if (failure != null
+                            && Futures.unwrapFailure(failure) instanceof ApiException refusal
+                            && refusal.getStatus() == 503) {
+                        presumedWanRelay = nextRelay;
+                    }
+                });
             }
         }
         return CompletableFuture.failedFuture(ApiException.unavailable("no relay of the region is responsive"));

@@ -2,6 +2,7 @@ package dev.tidemark.channel.client;
 
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.channel.stream.InboundStream;
 import dev.tidemark.channel.stream.ProgressTracker;
 import dev.tidemark.channel.stream.StreamMessages;
@@ -52,6 +53,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private final List<EventLoop.Timer> timers;
     private List<Source> liveRelays = List.of();
     private RelayAssignment assignment;
+    private RegionLink.@Nullable View view;
 
     /** When a frame or a heartbeat last arrived on any stream, or no subscription had a stream. */
     private long streamActivityNanos;
@@ -84,6 +86,11 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             subscription.updateRelay();
         });
         return subscription;
+    }
+
+    /** Takes the newest view of the region, on the event loop and before any replica acts on it. */
+    public void observeView(RegionLink.View newView) {
+        view = newView;
     }
 
     /** Returns whether the connections that relays open to this node work. The replies to its own requests use others. */
@@ -142,6 +149,19 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
                                 .noneMatch(voter -> voter.conflictsWith(
                                         relay.status().history(), relay.status().getHeadSeqNo())))
                 .toList();
+    }
+
+    /**
+     * One voter can keep unpublished records that a restored home has lost, while the others follow that home. A replica that applied
+     * them would fail, because it compares its history with the view's.
+     */
+    private boolean conflictsWithView(Source relay) {
+        if (view == null) {
+            return false;
+        }
+        History history = view.latestCatalog().history();
+        return relay.status().getHeadSeqNo() >= history.reseedSeqNo()
+                && relay.conflictsWith(history, view.latestTick().seqNo());
     }
 
     private final class ShardSubscription implements Subscription, InboundStream.Sink {
@@ -252,7 +272,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
 
         private List<Source> listCompatibleRelays() {
             List<Source> compatible = liveRelays.stream()
-                    .filter(relay -> !relay.conflictsWith(history, seqNo))
+                    .filter(relay -> !relay.conflictsWith(history, seqNo) && !conflictsWithView(relay))
                     .toList();
             // The relays pass a re-seed at slightly different times, which is no error.
             boolean mismatch = liveRelays.stream()

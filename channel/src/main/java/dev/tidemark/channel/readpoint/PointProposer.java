@@ -1,6 +1,7 @@
 package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.channel.readpoint.RegisterProtocol.PointProposal;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
@@ -17,13 +18,13 @@ import java.util.TreeMap;
 /**
  * Agrees on the next read point with one other relay, before any register has it. A register cannot move back, so one
  * relay's log and reports must not decide. Every tick in a register is thus synced on two relays (I5). {@code
- * models/point_advance.pml} checks this. Confined to the loop.
+ * models/point_advance.pml} and {@code models/lost_tick.pml} check this. Confined to the loop.
  */
 final class PointProposer {
     /** A region with a higher lag is catching up. */
     private static final Duration MAX_FRESH_LAG = Duration.ofSeconds(5);
 
-    private record ReceivedProposal(Tick tick, long nanoTime) {}
+    private record ReceivedProposal(Tick tick, long epochId, long nanoTime) {}
 
     private final RoleContext context;
     private final EventLoop loop;
@@ -42,8 +43,8 @@ final class PointProposer {
         this.freshness = freshness;
     }
 
-    void addPeerProposal(String peer, Tick tick) {
-        proposalsByPeer.put(peer, new ReceivedProposal(tick, loop.getNanoTime()));
+    void addPeerProposal(String peer, PointProposal proposal) {
+        proposalsByPeer.put(peer, new ReceivedProposal(proposal.tick(), proposal.epochId(), loop.getNanoTime()));
     }
 
     /** Allows a tick to be proposed and accepted again, because its message or exchange may have failed. */
@@ -52,8 +53,8 @@ final class PointProposer {
         acceptedTick = Tick.ZERO;
     }
 
-    /** Sends this relay's candidate to its peers, and returns a new one of theirs that it accepts. */
-    Optional<Tick> negotiateTick() {
+    /** Sends this relay's candidate to its peers, and returns a new one of theirs that it accepts. {@code history} is that of its log. */
+    Optional<Tick> negotiateTick(History history) {
         RegisterState state = register.getStore().getPendingState();
         Tick point = state.publishedTick();
         Tick syncedTick = register.getSyncedTick();
@@ -79,9 +80,13 @@ final class PointProposer {
             Optional<Tick> candidate = hasShortLag(point)
                     ? selector.selectCandidateAfterShortLag(syncedTick)
                     : selector.selectCandidate(syncedTick);
-            candidate.filter(tick -> tick.seqNo() > proposedTick.seqNo()).ifPresent(this::sendProposal);
+            candidate
+                    .filter(tick -> tick.seqNo() > proposedTick.seqNo())
+                    .ifPresent(tick -> maybeSendProposal(tick, history));
         }
         Optional<Tick> accepted = proposalsByPeer.values().stream()
+                .filter(proposal ->
+                        proposal.epochId() == 0 || agreesWithHistory(proposal.tick(), proposal.epochId(), history))
                 .map(ReceivedProposal::tick)
                 .distinct()
                 .filter(tick -> tick.seqNo() <= syncedTick.seqNo() && selector.acceptsProposal(tick))
@@ -90,11 +95,28 @@ final class PointProposer {
         return accepted;
     }
 
-    private void sendProposal(Tick tick) {
+    /**
+     * A peer or a replica can hold ticks that a restored home has lost, at positions that this relay's log has passed. Before a
+     * re-seed, the region serves whichever history it has.
+     */
+    private static boolean agreesWithHistory(Tick tick, long epochId, History history) {
+        return tick.seqNo() < history.reseedSeqNo() || history.findEpochId(tick.seqNo()) == epochId;
+    }
+
+    private void maybeSendProposal(Tick tick, History history) {
+        // The tick may come from a replica's report, so only its own catalog names its epoch.
+        long epochId = register.getStore()
+                .findCatalog(tick.catalogSeqNo())
+                .orElseThrow()
+                .history()
+                .findEpochId(tick.seqNo());
+        if (!agreesWithHistory(tick, epochId, history)) {
+            return;
+        }
         proposedTick = tick;
         for (String relay : register.getVotingSet().listRelays()) {
             if (!relay.equals(context.node().name())) {
-                context.endpoint().send(new Address(relay, Role.RELAY), Lane.CONTROL, new PointProposal(tick));
+                context.endpoint().send(new Address(relay, Role.RELAY), Lane.CONTROL, new PointProposal(tick, epochId));
             }
         }
     }

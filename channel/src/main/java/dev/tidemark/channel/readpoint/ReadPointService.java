@@ -196,7 +196,7 @@ public final class ReadPointService implements RelayObserver {
 
     private void registerHandlers() {
         context.endpoint().onMessage(PointProposal.class, loop, (sender, proposal) -> {
-            proposer.addPeerProposal(sender.node(), proposal.tick());
+            proposer.addPeerProposal(sender.node(), proposal);
             proposeCandidate();
         });
         context.endpoint()
@@ -297,7 +297,7 @@ public final class ReadPointService implements RelayObserver {
                                 .allMatch(replicas::isLive))) {
             return;
         }
-        proposer.negotiateTick().ifPresent(candidate -> {
+        proposer.negotiateTick(history).ifPresent(candidate -> {
             timeline.recordTick(Stage.OPENED, candidate);
             exchangedSinceProbe = true;
             runExchange(candidate);

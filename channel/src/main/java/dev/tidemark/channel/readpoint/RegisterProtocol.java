@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class RegisterProtocol {
     private RegisterProtocol() {}
 
-    /** A tick that the sending relay has synced, and that the replicas can serve according to its reports. */
-    public record PointProposal(Tick tick) implements Message {}
+    /**
+     * A tick that the sending relay has synced, and that the replicas can serve according to its reports.
+     *
+     * @param epochId the epoch of {@code tick}, which identifies its history; 0 from release 0.3.0
+     */
+    public record PointProposal(Tick tick, long epochId) implements Message {}
 
     /** Raises the register to {@code candidate}, on which two relays have agreed, and reads it. */
     public record Exchange(Tick candidate) implements Request<RegisterValue> {

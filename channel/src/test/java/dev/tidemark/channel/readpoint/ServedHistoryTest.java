@@ -87,6 +87,36 @@ class ServedHistoryTest {
         assertThat(point).isCompletedWithValue(hasEmptyRelay ? Tick.ZERO : region.getCommittedTick());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publishesNoLostTickAfterPassingARestore(boolean thirdRelayProposes) {
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        List<String> laggingRelays = List.of("relay-1", "relay-2");
+        region.stalledRelays.addAll(laggingRelays);
+        Tick backupTick = region.getCommittedTick();
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.writing = false;
+        if (!thirdRelayProposes) {
+            region.network.getProcess("relay-3").kill();
+        }
+        region.simulation.runFor(Duration.ofSeconds(1));
+
+        long seqNo = backupTick.seqNo() + History.SKIPPED_SEQ_NO_COUNT + 2;
+        region.homeHistory =
+                region.homeHistory.appendEpoch(8, backupTick.seqNo() + 1).appendEpoch(9, seqNo);
+        for (String relay : laggingRelays) {
+            RelayObserver observer = region.observersByRelay.get(relay);
+            observer.onCatalog(region.catalog.withSeqNo(seqNo).withHistory(region.homeHistory));
+            observer.onSyncedTick(new Tick(seqNo + 1, backupTick.number() + 1, seqNo));
+        }
+        region.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(region.views.values())
+                .isNotEmpty()
+                .allMatch(view -> view.point().seqNo() <= backupTick.seqNo());
+    }
+
     private void restartIndexNodes() {
         SimulatedRegion.INDEX_NODES.forEach(
                 node -> region.network.getProcess(node).kill());

@@ -400,6 +400,25 @@ class RelayTreeTest {
     }
 
     @Test
+    void backfillLeavesARelayThatHasNoRouteToHome() {
+        SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
+        BackfillClient client =
+                new BackfillClient(channel.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS));
+        channel.network.setPartition((from, to) ->
+                from.equals("eu-1") != to.equals("eu-1") && !from.equals("eu-index") && !to.equals("eu-index"));
+        channel.runWrites(Duration.ofSeconds(5));
+        BackfillRequest request = new BackfillRequest(1, HashRange.ALL, 0, 0, 1 << 10);
+
+        var refusedChunk = client.fetchFromHome(request);
+        channel.runWrites(SECOND);
+        var retriedChunk = client.fetchFromHome(request);
+        channel.runWrites(Duration.ofSeconds(2));
+
+        assertThat(refusedChunk).isCompletedExceptionally();
+        assertThat(retriedChunk).isCompleted();
+    }
+
+    @Test
     void passesAGapAtAReseedAndDetectsTheNextMismatch() {
         SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
         channel.runWrites(SECOND);

@@ -116,6 +116,16 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
         return epochs.stream().anyMatch(epoch -> epoch.id() == id);
     }
 
+    /** Returns the id of the epoch that contains {@code seqNo}, or 0 if it precedes all epochs. */
+    public long findEpochId(long seqNo) {
+        for (Epoch epoch : epochs.reversed()) {
+            if (epoch.firstSeqNo() <= seqNo) {
+                return epoch.id();
+            }
+        }
+        return 0;
+    }
+
     private List<Epoch> listEpochsThrough(long seqNo) {
         return epochs.stream().filter(epoch -> epoch.firstSeqNo() <= seqNo).toList();
     }

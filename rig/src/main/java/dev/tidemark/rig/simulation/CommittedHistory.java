@@ -2,10 +2,12 @@ package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;
@@ -59,6 +61,30 @@ final class CommittedHistory {
                         .put(document.seqNo(), document);
             }
         }
+    }
+
+    /** Loses the entries after the first {@code entryCount}, and opens the epoch of a restore there. No log node may be running. */
+    void restoreBackup(int entryCount, long epochId, long nanoTime) {
+        AppliedState saved = getStateAfter(entryCount);
+        entries.subList(entryCount, entries.size()).clear();
+        states.subList(entryCount + 1, states.size()).clear();
+        records.tailMap(saved.seqNo(), false).clear();
+        catalogs.tailMap(saved.seqNo(), false).clear();
+        writeSeqNosByCommitTime.values().removeIf(seqNo -> seqNo > saved.seqNo());
+        versionsByIndexAndHash.values().stream()
+                .flatMap(versionsByHash -> versionsByHash.values().stream())
+                .forEach(versions -> versions.tailMap(saved.seqNo(), false).clear());
+
+        long firstSeqNo = saved.seqNo() + 1;
+        History history =
+                saved.catalog().history().appendEpoch(epochId, firstSeqNo).appendEpoch(epochId, firstSeqNo + 1);
+        Catalog catalog = saved.catalog().withSeqNo(firstSeqNo + 1).withHistory(history);
+        Tick tick = new Tick(catalog.seqNo() + 1, saved.tick().number() + 1, catalog.seqNo());
+        byte[] payload =
+                Batch.encodeRecords(List.of(new CatalogRecord(catalog), tick)).payload();
+        addEntry(
+                new LogEntry(epochId, 0, new Batch(firstSeqNo, tick.seqNo(), tick, payload), Map.of(), List.of()),
+                nanoTime);
     }
 
     int getEntryCount() {

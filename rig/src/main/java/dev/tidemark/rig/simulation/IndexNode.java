@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The index role of one process: the real replicas on the in-memory storage, observed by the checkers. */
 final class IndexNode {
@@ -122,6 +123,7 @@ final class IndexNode {
                 RoleContext context, RelayChannelClient channel, Executor positionExecutor, Consumer<View> listener) {
             delegate = RelayRegionLink.start(
                     context, new SimulatedDisk(), positionExecutor, channel::isReceiving, view -> {
+                        channel.observeView(view);
                         checkers.observePoint(spec.region(), view.point());
                         pointSeqNo = view.point().seqNo();
                         listener.accept(view);
@@ -139,11 +141,18 @@ final class IndexNode {
                     checkers.cutover().recordHeldTick(spec.region(), status.shard(), tick);
                 }
             }
-            if (status.state() == ReplicaStatus.State.FAILED && !storage.hasInjectedError()) {
+            if (status.state() == ReplicaStatus.State.FAILED
+                    && !storage.hasInjectedError()
+                    && !holdsLostTick(previous)) {
                 throw new AssertionError("replica " + replica + " failed without a disk fault; see the log");
             }
             failureCount += status.state() == ReplicaStatus.State.FAILED ? 1 : 0;
             delegate.updateReplica(status);
+        }
+
+        /** Such a replica must fail once its region follows a restored home. */
+        private boolean holdsLostTick(@Nullable ReplicaStatus status) {
+            return status != null && !status.heldTicks().stream().allMatch(checkers.read().history::containsTick);
         }
 
         @Override

@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.protocol.home.WriteOperation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -79,8 +84,7 @@ class RecoveryScenarioTest {
                 .as("the shards that are past the cutover")
                 .anyMatch(shard -> shard.indexId() == otherIndexId)
                 .noneMatch(shard -> shard.generation() == 2);
-        assertThat(cluster.getCheckers().points().getPoint(SizedRegion.NAME).seqNo())
-                .isLessThan(cutoverSeqNo);
+        assertThat(getPointSeqNo()).isLessThan(cutoverSeqNo);
         assertThat(isServed(Workload.MAIN_INDEX, FreshnessDemand.NONE)).isTrue();
         holder.getCpu().setRate(Double.POSITIVE_INFINITY);
         cluster.getSimulation().runFor(holder.getCpu().computeBacklog());
@@ -121,6 +125,78 @@ class RecoveryScenarioTest {
         workload.drainNode(holder);
 
         assertServesFreshReads(Workload.MAIN_INDEX);
+    }
+
+    @Test
+    void isolatedRegionServesItsPointAfterAPowerLossDuringAReseed() {
+        startCluster(new SizedRegion(2, 1, 2, 2));
+        List<SimulatedNode> nodes = cluster.listNodes(SizedRegion.NAME);
+        reseedRegions();
+        long reseedSeqNo = getCatalog().history().reseedSeqNo();
+        // A replica that runs until it notices the gap commits the point.
+        nodes.stream()
+                .filter(node -> node.getSpec().hasRole(Role.INDEX))
+                .forEach(node -> node.getProcess().pause());
+        waitUntil(() -> nodes.stream()
+                .flatMap(node -> node.findLink().stream())
+                .allMatch(link -> link.syncedSeqNo() > reseedSeqNo));
+        new Partitions(cluster.getNetwork()).addPartition(nodes, cluster.listNodes(), false);
+
+        nodes.forEach(new DiskFaults(cluster)::cutPower);
+        nodes.forEach(SimulatedNode::startProcess);
+
+        waitUntil(() -> isServed(Workload.MAIN_INDEX, FreshnessDemand.NONE));
+        assertThat(getPointSeqNo()).isLessThan(reseedSeqNo);
+    }
+
+    /** The third index holds the point back until the dead node times out, and both changes are committed by then. */
+    @Test
+    void deletionOfAnotherIndexDoesNotPassALaterCutoverToALostShard() {
+        startCluster(new SizedRegion(2, 1, 1, 2));
+        createOtherIndex(1, 1);
+        workload.createIndex("reviews", formatSettings(1, 0));
+        workload.beginRebuild(Workload.MAIN_INDEX, formatSettings(4, 0), "home", "manual");
+        cluster.getSimulation().runFor(Duration.ofSeconds(5));
+
+        String holder = listHolders("reviews").getFirst();
+        cluster.getNode(holder).getProcess().pause();
+        workload.deleteIndex(OTHER_INDEX);
+        waitUntil(() -> getCatalog().findIndex(OTHER_INDEX).isEmpty());
+        long deletionSeqNo = getCatalog().seqNo();
+        workload.allowCutover(Workload.MAIN_INDEX);
+        waitUntil(() -> getActiveGeneration(Workload.MAIN_INDEX).number() == 2);
+        cluster.getSimulation().runFor(Duration.ofSeconds(3));
+
+        assertThat(getActiveGeneration(Workload.MAIN_INDEX).placement().get(SizedRegion.NAME))
+                .contains(List.of(holder));
+        assertThat(getPointSeqNo()).isGreaterThan(deletionSeqNo);
+        assertThat(isServed(Workload.MAIN_INDEX, FreshnessDemand.NONE)).isTrue();
+    }
+
+    @Test
+    void drainedLeaderServesUntilItLeavesTheGroup() {
+        List<NodeSpec> nodes = new ArrayList<>();
+        SizedRegion.addNodes(nodes, "home", "node", 4, List.of(Role.values()));
+        SizedRegion.addNodes(nodes, SizedRegion.NAME, "node", 3, List.of(Role.RELAY, Role.INDEX, Role.GATEWAY));
+        cluster = new SimulatedCluster(
+                1, new Scenario(new Topology("home", nodes), Settings.DEFAULTS, List.of()), Defect.NONE);
+        new SizedRegion(3, 3, 1, 2).startCluster(cluster);
+        workload = new Workload(cluster);
+        workload.startClients();
+        String leader = cluster.getLogGroup().findLeader().orElseThrow();
+        cluster.getLogGroup().suspendRemovals();
+
+        workload.drainNode(leader);
+        waitUntil(() -> getCatalog().topology().getState(leader) == NodeState.DRAINED);
+        cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+        new ProgressCheck(cluster, workload, List.of(cluster.getNode(leader)), "the drain of the leader")
+                .awaitProgress();
+        assertThat(cluster.getLogGroup().findLeader()).contains(leader);
+    }
+
+    private long getPointSeqNo() {
+        return cluster.getCheckers().points().getPoint(SizedRegion.NAME).seqNo();
     }
 
     private void reseedRegions() {
