@@ -125,12 +125,7 @@ final class LoadCommand implements Callable<Integer> {
     }
 
     private RestResponse fetchMappings(RestTarget target, LiveDisplay display) throws IOException {
-        RestResponse response =
-                sendWithRetries(target, RestRequest.create("GET", getIndexPath() + "/_rebuild/_mapping"), display);
-        // A gateway of release 0.2.0 has no such route.
-        return response.status() == 400
-                ? sendWithRetries(target, RestRequest.create("GET", getIndexPath() + "/_mapping"), display)
-                : response;
+        return sendWithRetries(target, RestRequest.create("GET", getIndexPath() + "/_rebuild/_mapping"), display);
     }
 
     private boolean definesIndex() {

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 class LoadRetryTest {
     private static final String MAPPINGS = "200 {'items': {'mappings': {}}}";
     private static final String UNAVAILABLE = "503 {}";
-    private static final String CONDITION_REFUSED = "400 {'error': {'reason': 'unknown parameter [if_max_seq_no]'}}";
 
     @TempDir
     Path directory;
@@ -59,47 +58,11 @@ class LoadRetryTest {
     }
 
     @Test
-    void omitsTheConditionThatAnEarlierReleaseRefuses() throws IOException {
-        List<String> bodies =
-                loadRows("id,state\n1,sold\n", MAPPINGS, CONDITION_REFUSED, createSavedResponse(5), "200 {}");
-        assertThat(bodies.get(2)).contains("sold").doesNotContain("if_max_seq_no");
-    }
-
-    @Test
-    void sendsNoLaterRowAfterAnUnknownOutcomeWithoutTheCondition() throws IOException {
-        assertThat(loadRows(
-                        1,
-                        "id,state\n1,available\n1,sold\n",
-                        MAPPINGS,
-                        CONDITION_REFUSED,
-                        UNAVAILABLE,
-                        createSavedResponse(5)))
-                .noneMatch(body -> body.contains("sold"));
-    }
-
-    @Test
-    void rejectsARowThatAnEarlierReleaseSkips() throws IOException {
-        loadRows(
-                1,
-                "id,state\n1,sold\n",
-                MAPPINGS,
-                CONDITION_REFUSED,
-                "200 {'items': [{'index': {'status': 200, '_seq_no': 3, 'result': 'noop'}}]}",
-                "200 {}");
-    }
-
-    @Test
     void convertsAFieldThatOnlyTheTargetGenerationMaps() throws IOException {
         String mappings =
                 "200 {'items': {'mappings': {}, 'target_mappings': {'properties': {'price': {'type': 'double'}}}}}";
         List<String> bodies = loadRows("id;price\n1;1.250,5\n", mappings, createSavedResponse(5), "200 {}");
         assertThat(bodies.get(1)).contains("\"price\":1250.5");
-    }
-
-    @Test
-    void readsTheServedMappingsFromAnEarlierRelease() throws IOException {
-        List<String> bodies = loadRows("id,state\n1,sold\n", "400 {}", MAPPINGS, createSavedResponse(5), "200 {}");
-        assertThat(bodies.get(2)).contains("sold");
     }
 
     private static String createSavedResponse(int seqNo) {

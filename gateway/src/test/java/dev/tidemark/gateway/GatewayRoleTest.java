@@ -103,7 +103,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     private volatile long lagMs = 100;
     private volatile Map<String, List<ReplicaStatus>> replicas = Map.of();
     private volatile List<String> unavailableNodes = List.of();
-    private volatile boolean hasOldLeader;
+    
     private RoleContext context;
     private GatewayRole gateway;
     private RawConnection connection;
@@ -138,7 +138,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
         if (request instanceof WriteRequest write && write.delivery() == null) {
             return CompletableFuture.completedFuture(
-                    request.getResponseType().cast(new WriteResponse(List.of(), TIMESTAMP, !hasOldLeader)));
+                    request.getResponseType().cast(new WriteResponse(List.of(), TIMESTAMP)));
         }
         HomeCall call = new HomeCall(request, idempotent, new CompletableFuture<>());
         homeCalls.add(call);
@@ -221,18 +221,6 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         assertThat(items.requiredAt("/0/index/status").asInt()).isEqualTo(201);
         assertThat(items.requiredAt("/999/index/status").asInt()).isEqualTo(400);
         assertThat(items.requiredAt("/999/index/error/reason").asString()).contains("http.memory_ratio");
-    }
-
-    @Test
-    void refusesIfMaxSeqNoWhileTheLeaderWouldIgnoreIt() throws IOException {
-        connection.close();
-        gateway.close();
-        hasOldLeader = true;
-        startGateway();
-
-        connection.sendRequest("PUT /items/_doc/1?if_max_seq_no=0", "{}");
-        assertThat(connection.readResponse().getText()).contains("400", "needs a leader of release");
-        assertThat(homeCalls).isEmpty();
     }
 
     @Test

@@ -60,9 +60,6 @@ public final class Analyzers {
 
     private final Map<String, Filter<TokenStream>> tokenFiltersByName = new ConcurrentHashMap<>();
 
-    /** Final once the constructor has compiled every definition. */
-    private volatile boolean differsInVersion3;
-
     /** Validates every definition in {@code analysis}, whether or not a field uses it. */
     Analyzers(JsonNode analysis, int indexingVersion) {
         this.indexingVersion = indexingVersion;
@@ -178,7 +175,7 @@ public final class Analyzers {
         for (String key : parameters.propertyNames()) {
             if (parameters.path(key).isString()
                     && (LIST_PARAMETERS.contains(key)
-                            || (VERSION_3_LIST_PARAMETERS.contains(key) && selectVersion3Rule()))) {
+                            || (VERSION_3_LIST_PARAMETERS.contains(key) && indexingVersion >= 3))) {
                 Stream.of(parameters.get(key).asString().split(",", -1))
                         .map(String::trim)
                         .filter(element -> !element.isEmpty())
@@ -190,16 +187,6 @@ public final class Analyzers {
 
     private Filter<Reader> createCharacterFilter(JsonObjectReader definition) {
         return AnalysisComponents.createCharacterFilter(definition, indexingVersion);
-    }
-
-    /** Returns whether a rule of version 3 applies, and records that the definitions depend on it. */
-    private boolean selectVersion3Rule() {
-        differsInVersion3 = true;
-        return indexingVersion >= 3;
-    }
-
-    boolean differsInVersion3() {
-        return differsInVersion3;
     }
 
     private <T> T createComponent(String kind, String name, Function<JsonObjectReader, T> factory) {
@@ -292,7 +279,7 @@ public final class Analyzers {
         for (String name : filterNames) {
             JsonNode parameters = analysis.path("filter").path(name);
             boolean hasSynonyms = parameters.has("synonyms");
-            boolean omitsFilters = hasSynonyms && !ruleFilters.equals(filters) && selectVersion3Rule();
+            boolean omitsFilters = hasSynonyms && !ruleFilters.equals(filters) && indexingVersion >= 3;
             try (Analyzer precedingChain = new AnalysisChain(
                     characterFilters, tokenizer.factory(), omitsFilters ? ruleFilters : filters, List.of())) {
                 Function<String, Filter<TokenStream>> factory = _ -> createComponent(

@@ -77,9 +77,7 @@ public final class DateFormat {
         return List.of(format.split("\\|\\|", -1)).containsAll(List.of(other.format.split("\\|\\|", -1)));
     }
 
-    boolean hasLegacyPrefix() {
-        return format.startsWith(LEGACY_PREFIX);
-    }
+    
 
     /** Throws {@link IllegalArgumentException} for a pattern that can print but not parse, such as {@code hh:mm}. */
     void checkPatterns() {

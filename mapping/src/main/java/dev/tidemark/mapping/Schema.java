@@ -498,14 +498,6 @@ public final class Schema {
         return UnmappedPaths.listPaths(root.object(), source);
     }
 
-    /** Returns whether indexing versions 2 and 3 may give a mapped field different values. */
-    public boolean differsInVersion3() {
-        return analyzers.differsInVersion3()
-                || fields.stream()
-                        .anyMatch(field -> field instanceof NumericMapping numeric
-                                && numeric.getDateFormat().hasLegacyPrefix());
-    }
-
     /** Throws if a search must not split {@code name}, which is a pattern or an unmapped field. */
     public static void checkNameLength(String name) {
         if (name.length() > MAX_SEARCHED_NAME_LENGTH) {

@@ -129,7 +129,7 @@ class IndexingVersionTest {
         }
         assertThat(describeValues(createSchema(analysis, properties, 3), source))
                 .isEqualTo(expectedInVersion3);
-        assertThat(createSchema(analysis, properties, 3).differsInVersion3()).isTrue();
+        
     }
 
     @ParameterizedTest

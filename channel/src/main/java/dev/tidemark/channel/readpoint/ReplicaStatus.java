@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param documentsDone the documents that the current backfill has copied; otherwise the live document count
  * @param documentsTotal the estimated total of {@code documentsDone}
  * @param unindexedDocumentError names a stored document that this generation's mapping rejects, or the cause of {@link #isOutOfSpace}.
- *     A leader of release 0.2.0 fails the rebuild for either.
  */
 @JsonFormat(shape = Shape.ARRAY)
 public record ReplicaStatus(

@@ -101,7 +101,7 @@ final class FrameSender {
         this.pacer = context.isInRegion(subscriber.node())
                 ? null
                 : new SendPacer(logRate, request.afterSeqNo(), lastReceivedNanos);
-        this.maxFrameBytes = pacer != null && request.acceptsFragments() ? MAX_WAN_FRAME_BYTES : Integer.MAX_VALUE;
+        this.maxFrameBytes = pacer != null ? MAX_WAN_FRAME_BYTES : Integer.MAX_VALUE;
     }
 
     /** Returns whether another batch may start. */

@@ -1,5 +1,6 @@
 package dev.tidemark.channel.stream;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.log.SeqNoRange;
 import dev.tidemark.channel.log.StartPoint;
@@ -29,16 +30,16 @@ public final class StreamMessages {
      *
      * @param history the subscriber's history, known through {@code afterSeqNo}
      * @param filter null for whole batches
-     * @param acceptsFragments false from 0.2.0, which would take a fragment for a whole batch
      */
     public record Subscribe(
             long subscriptionId,
             long afterSeqNo,
             History history,
             @Nullable ShardFilter filter,
-            long creditBytes,
-            boolean acceptsFragments)
-            implements ChannelMessage {}
+            long creditBytes) implements ChannelMessage {
+/** A publisher of release 0.3.0 fragments no batch without this property. */
+@JsonProperty boolean acceptsFragments() { return true; }
+}
 
     /**
      * One batch, or a fragment of its payload. The frames of a subscription are numbered from 0, and their batches are

@@ -99,7 +99,7 @@ public final class Subscriber implements AutoCloseable {
     public InboundStream openStream(
             Address source, long afterSeqNo, History history, @Nullable ShardFilter filter, InboundStream.Sink sink) {
         Subscribe request =
-                new Subscribe(context.random().nextLong(), afterSeqNo, history, filter, sink.getAvailableBytes(), true);
+                new Subscribe(context.random().nextLong(), afterSeqNo, history, filter, sink.getAvailableBytes());
         InboundStream stream = new InboundStream(context, source, request, sink);
         streams.put(request.subscriptionId(), stream);
         stream.checkProgress();

@@ -36,7 +36,7 @@ class FrameSenderTest {
         FrameSender sender = new FrameSender(
                 context,
                 new Address("relay", Role.RELAY),
-                new Subscribe(1, 0, History.EMPTY, null, 1_000, true),
+                new Subscribe(1, 0, History.EMPTY, null, 1_000),
                 new LogRate(),
                 context.metrics().counter("retransmissions"),
                 () -> false);
@@ -46,9 +46,7 @@ class FrameSenderTest {
         assertThat(sender.canSend()).isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, 4", "false, 1"})
-    void fragmentsABatchOnlyForASubscriberThatAcceptsFragments(boolean acceptsFragments, int expectedFrameCount) {
+    @Test void fragmentsABatchForASubscriberInAnotherRegion() {
         Topology topology = new Topology(
                 "home",
                 List.of(
@@ -63,7 +61,7 @@ class FrameSenderTest {
         FrameSender sender = new FrameSender(
                 log,
                 relay.endpoint().getAddress(),
-                new Subscribe(1, 0, History.EMPTY, null, 1_000, acceptsFragments),
+                new Subscribe(1, 0, History.EMPTY, null, 1_000),
                 new LogRate(),
                 log.metrics().counter("retransmissions"),
                 () -> false);
@@ -72,8 +70,7 @@ class FrameSenderTest {
         sender.sendBatch(new Batch(1, 1, null, new byte[100_000]));
         simulation.runFor(Duration.ofMillis(200));
 
-        assertThat(frames).hasSize(expectedFrameCount);
-        assertThat(frames.stream()
+assertThat(frames).hasSize(4); assertThat(frames.stream()
                         .mapToInt(frame -> frame.batch().payload().length)
                         .sum())
                 .isEqualTo(100_000);
@@ -91,7 +88,7 @@ class FrameSenderTest {
         FrameSender sender = new FrameSender(
                 context,
                 new Address("node", Role.INDEX),
-                new Subscribe(1, 0, History.EMPTY, null, 0, true),
+                new Subscribe(1, 0, History.EMPTY, null, 0),
                 new LogRate(),
                 context.metrics().counter("retransmissions"),
                 () -> background);

@@ -37,7 +37,7 @@ class TailProbeTest {
         FrameSender sender = new FrameSender(
                 relay,
                 index.endpoint().getAddress(),
-                new Subscribe(1, 0, History.EMPTY, null, 1_000, true),
+                new Subscribe(1, 0, History.EMPTY, null, 1_000),
                 new LogRate(),
                 relay.metrics().counter("retransmissions"),
                 () -> false);

@@ -17,7 +17,7 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
     /** The positions that a restore or a re-seed leaves unused without a clock: those of a year at 30,000 records per second. */
     public static final long SKIPPED_SEQ_NO_COUNT = 1_000_000_000_000L;
 
-    /** The id of an epoch that may follow a rollback has these high bits. In the id, the mark also passes nodes of release 0.2.0. */
+    /** The id of an epoch that may follow a rollback has these high bits. */
     private static final long ROLLBACK_ID_PREFIX = 0x5EED_BA00_0000_0000L;
 
     private static final long RANDOM_ID_MASK = (1L << 40) - 1;

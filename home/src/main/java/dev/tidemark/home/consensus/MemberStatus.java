@@ -29,7 +29,7 @@ record MemberStatus(
      * Asks a log node for its status. It answers only after it has stored the sender's {@link MemberIncarnations}.
      *
      * @param leader the sender, if it leads a cluster whose catalog lists the recipient as a log node
-     * @param memberNodes the nodes in the Raft configuration of {@code leader}; null from a node of version 0.2.0
+     * @param memberNodes the nodes in the Raft configuration of {@code leader}
      */
     record MemberStatusRequest(
             Map<String, Long> incarnations,
@@ -48,13 +48,12 @@ record MemberStatus(
     /**
      * A node's answer.
      *
-     * @param outages null from a node of version 0.2.0
      * @param stateBlocked whether a read or write of the node's state has been running for an election timeout
      */
     record MemberStatusResponse(
             MemberStatus status,
             Map<String, Long> incarnations,
-            @Nullable Outages outages,
+            Outages outages,
             boolean stateBlocked) {}
 
     static MemberStatus ofEmpty(MemberIdentity identity) {

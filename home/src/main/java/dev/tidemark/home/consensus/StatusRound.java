@@ -90,9 +90,7 @@ record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNod
             if (response.stateBlocked()) {
                 blockedNodes.add(node);
             }
-            if (response.outages() != null) {
-                outagesByNode.put(node, response.outages());
-            }
+            outagesByNode.put(node, response.outages());
         }
         return new StatusRound(
                 responses.stream().map(MemberStatusResponse::status).toList(), outagesByNode, blockedNodes);

@@ -111,16 +111,7 @@ public final class CatalogChangeSender {
                     Lane.CONTROL,
                     ClockSample.TIMESTAMP_REQUEST,
                     true,
-                    response -> {
-                        if (response.ordersCatalogChanges()) {
-                            transmitChange(response.timestamp());
-                        } else if (ifMaxSeqNo != null) {
-                            handleFailure(ApiException.illegalArgument(
-                                    "[if_max_seq_no] needs a leader of release 0.3.0 or later"));
-                        } else {
-                            callLeader(lane, change, false, outcome::complete, outcome::completeExceptionally);
-                        }
-                    },
+                    response -> transmitChange(response.timestamp()),
                     this::handleFailure);
         }
 
@@ -135,7 +126,7 @@ public final class CatalogChangeSender {
                     requestId,
                     timestamp,
                     leaderArrivalNanos,
-                    new ClockSample(timestamp, nowNanos, true).convertDeadline(deadlineNanos),
+                    new ClockSample(timestamp, nowNanos).convertDeadline(deadlineNanos),
                     knownSeqNo,
                     unconfirmedAfterSeqNo,
                     ifMaxSeqNo);

@@ -2,8 +2,8 @@ package dev.tidemark.protocol.home;
 
 import java.util.List;
 
-/** The leader read {@code timestamp} before this node's clock showed {@code receivedNanos}. One of 0.2.0 ignores {@code if_max_seq_no}. */
-record ClockSample(LeaderTimestamp timestamp, long receivedNanos, boolean checksMaxSeqNo) {
+/** The leader read {@code timestamp} before this node's clock showed {@code receivedNanos}. */
+record ClockSample(LeaderTimestamp timestamp, long receivedNanos) {
     static final WriteRequest TIMESTAMP_REQUEST = new WriteRequest(List.of());
 
     /** A deadline holds if the leader's monotonic clock is slower than this node's by at most 1/100. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tickRequested whether the next tick should follow the operations without waiting for the tick interval
  * @param coalesced whether the operations are single writes of different clients. One that would make the others wait for its
- *     analysis then gets {@link WriteResult#SEPARATE_REQUEST_REQUIRED}. A leader of release 0.2.0 ignores this.
+ *     analysis then gets {@link WriteResult#SEPARATE_REQUEST_REQUIRED}.
  * @param delivery set by {@link WriteSender}; without it, the leader executes nothing and returns its timestamp
  * @param indexCondition an operation fails unless this holds at its position. A leader of release 0.3.0 ignores it.
  */

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.home;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
@@ -7,10 +8,8 @@ import java.util.List;
  *
  * @param results one for each operation, in the same order; none if the request was not addressed to the epoch of
  *     {@code timestamp}, and so was not executed
- * @param ordersCatalogChanges whether the leader accepts a {@link CatalogChangeRequest}; false from release 0.2.0
  */
-public record WriteResponse(List<WriteResult> results, LeaderTimestamp timestamp, boolean ordersCatalogChanges) {
-    public WriteResponse(List<WriteResult> results, LeaderTimestamp timestamp) {
-        this(results, timestamp, true);
-    }
+public record WriteResponse(List<WriteResult> results, LeaderTimestamp timestamp) {
+/** A gateway of release 0.3.0 sends neither a {@link CatalogChangeRequest} nor {@code if_max_seq_no} without this property. */
+@JsonProperty boolean ordersCatalogChanges() { return true; }
 }

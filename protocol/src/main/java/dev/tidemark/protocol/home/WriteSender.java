@@ -67,7 +67,7 @@ public final class WriteSender {
     }
 
     private ClockSample recordSample(WriteResponse response) {
-        ClockSample sample = new ClockSample(response.timestamp(), loop.getNanoTime(), response.ordersCatalogChanges());
+        ClockSample sample = new ClockSample(response.timestamp(), loop.getNanoTime());
         latestSample = sample;
         return sample;
     }
@@ -97,17 +97,6 @@ public final class WriteSender {
         }
 
         private void sendAttempt(ClockSample sample) {
-            if (!sample.checksMaxSeqNo()
-                    && request.operations().stream()
-                            .anyMatch(operation -> operation.condition() != null
-                                    && operation.condition().ifMaxSeqNo() != null)) {
-                String reason = "[if_max_seq_no] needs a leader of release 0.3.0 or later";
-                results.completeExceptionally(
-                        unconfirmedAttempts.isEmpty()
-                                ? ApiException.illegalArgument(reason)
-                                : ApiException.unavailable(reason));
-                return;
-            }
             // A leader recognizes duplicates until the deadline, so all transmissions to it must have the same one.
             Attempt attempt = unconfirmedAttempts.stream()
                     .filter(earlier -> earlier.epochId() == sample.timestamp().epochId())

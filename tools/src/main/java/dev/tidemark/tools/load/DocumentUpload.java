@@ -29,9 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
  * Sends documents in concurrent bulks. An id always uses the same lane, a lane sends one bulk at a time, and a bulk
  * holds an id once. Each item carries {@code if_max_seq_no}, so an abandoned transmission that arrives late replaces no
  * later write. Of several rows with one id and version the last therefore wins, also when items are retried.
- *
- * <p>Nodes of release 0.2.0 refuse that condition. A bulk is then sent without it, and the upload fails if such a transmission has an
- * unknown outcome.
  */
 public final class DocumentUpload {
     private static final int LANE_COUNT = 8;
@@ -168,22 +165,16 @@ public final class DocumentUpload {
         List<Item> remaining = bulk;
         for (int attempt = 0; attempt < MAX_CONFLICT_ATTEMPTS && !remaining.isEmpty(); attempt++) {
             List<Item> conflicts = new ArrayList<>();
-            List<Item> refusedItems = new ArrayList<>();
-            writer.writeItems(remaining, items -> encodeBulk(items, true), (item, result, maybeRepeated) -> {
+            writer.writeItems(remaining, this::encodeBulk, (item, result, maybeRepeated) -> {
                 Matcher laterWrite = LATER_WRITE_REASON.matcher(result.error());
                 if (maxReplacedSeqNo == null && result.status() == 409 && laterWrite.find()) {
                     knownSeqNo.accumulateAndGet(Long.parseLong(laterWrite.group(1)), Math::max);
                     conflicts.add(item);
-                } else if (result.status() == 400 && result.error().contains("[if_max_seq_no]")) {
-                    refusedItems.add(item);
                 } else {
                     knownSeqNo.accumulateAndGet(result.seqNo(), Math::max);
                     countResult(item, result, maybeRepeated);
                 }
             });
-            if (!refusedItems.isEmpty()) {
-                writeWithoutCondition(refusedItems);
-            }
             remaining = conflicts;
         }
         remaining.forEach(item -> rejectRow(new Row.Rejected(
@@ -192,38 +183,12 @@ public final class DocumentUpload {
                         + " attempts")));
     }
 
-    private void writeWithoutCondition(List<Item> items) throws IOException {
-        if (maxReplacedSeqNo != null) {
-            throw new IOException(
-                    "nodes of release 0.2.0 cannot order an export's rows against newer writes; finish the upgrade");
-        }
-        writer.writeItems(items, remaining -> encodeBulk(remaining, false), (item, result, maybeRepeated) -> {
-            if (maybeRepeated) {
-                throw new IOException(
-                        "a request with line " + item.lineNumber()
-                                + " has an unknown outcome, and nodes of release 0.2.0"
-                                + " cannot keep it from replacing a later row; load the file again, or finish the upgrade first");
-            }
-            if (result.status() == 200 && !result.isSaved()) {
-                // Without the condition, only skip_writes_to_deleted causes a no-op.
-                rejectRow(new Row.Rejected(
-                        item.lineNumber(),
-                        "document [" + item.id() + "] was deleted, and its index skips writes to deleted ids"));
-            } else {
-                knownSeqNo.accumulateAndGet(result.seqNo(), Math::max);
-                countResult(item, result, false);
-            }
-        });
-    }
-
-    private RestRequest encodeBulk(List<Item> items, boolean conditional) {
+    private RestRequest encodeBulk(List<Item> items) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
         long maxSeqNo = maxReplacedSeqNo == null ? knownSeqNo.get() : maxReplacedSeqNo;
         for (Item item : items) {
             ObjectNode action = Json.MAPPER.createObjectNode().put("_id", item.id());
-            if (conditional) {
-                action.put("if_max_seq_no", maxSeqNo);
-            }
+            action.put("if_max_seq_no", maxSeqNo);
             if (maxReplacedSeqNo != null) {
                 // Home has confirmed this row before, perhaps under a setting that has changed since.
                 action.put("allow_recreate", true);
