@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "cluster", description = "Changes the nodes, regions and replica counts of a running cluster.")
 final class ClusterCommand {
     private static final String NODES_PATH = "/_cluster/nodes";
-    private static final String ROW_FORMAT = "%-16s %-12s %-24s %-9s %-10s %-7s %8s  %s";
+    private static final String ROW_FORMAT = "%-16s %-12s %-24s %-9s %-10s %-7s %8s  %-7s  %s";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -60,7 +60,7 @@ final class ClusterCommand {
     @Command(name = "nodes", description = "Lists the nodes, and what each draining one waits for.")
     void listNodes(@Mixin UrlOption gateway) throws IOException {
         JsonNode nodes = fetchNodes(gateway);
-        printLine(ROW_FORMAT.formatted("node", "region", "roles", "state", "available", "voting", "replicas", ""));
+        printLine(ROW_FORMAT.formatted("node", "region", "roles", "state", "available", "voting", "replicas", "version", ""));
         for (JsonNode node : nodes) {
             printLine(ROW_FORMAT.formatted(
                     node.path("name").asString(),
@@ -69,7 +69,7 @@ final class ClusterCommand {
                     node.path("state").asString(),
                     node.path("available").isBoolean() ? node.path("available").asString() : "-",
                     node.path("voting_relay").asString(),
-                    node.path("replica_count").asString(),
+                    node.path("replica_count").asString(), node.path("build_version").stringValueOpt().orElse("-"),
                     node.path("safe_to_stop").asBoolean()
                             ? "safe to stop"
                             : node.path("drain_blocker").stringValueOpt().orElse("")));

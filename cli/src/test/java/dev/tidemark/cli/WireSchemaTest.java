@@ -1,9 +1,9 @@
 package dev.tidemark.cli;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.gateway.GatewayRole;
 import dev.tidemark.home.HomeRole;
@@ -122,11 +122,13 @@ class WireSchemaTest {
                 Arrays.stream(rawType.getEnumConstants())
                         .forEach(constant -> schemaLines.add(name + "." + ((Enum<?>) constant).name()));
             } else if (rawType.isSealed()) {
-    Arrays.stream(rawType.getPermittedSubclasses()).forEach(this::describeType);
-    } else if (rawType.isRecord()) {
-    // A constant that is only sent, for the previous release.
-    Arrays.stream(rawType.getDeclaredMethods()).filter(method -> method.isAnnotationPresent(JsonProperty.class))
-       .forEach(method -> schemaLines.add(name + "." + method.getName() + ": " + describeType(method.getGenericReturnType())));
+                Arrays.stream(rawType.getPermittedSubclasses()).forEach(this::describeType);
+            } else if (rawType.isRecord()) {
+                // A constant that is only sent, for the previous release.
+                Arrays.stream(rawType.getDeclaredMethods())
+                        .filter(method -> method.isAnnotationPresent(JsonProperty.class))
+                        .forEach(method -> schemaLines.add(
+                                name + "." + method.getName() + ": " + describeType(method.getGenericReturnType())));
                 RecordComponent[] components = rawType.getRecordComponents();
                 // An array-shaped record identifies its components by index.
                 boolean isArray = rawType.isAnnotationPresent(JsonFormat.class);

@@ -103,7 +103,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     private volatile long lagMs = 100;
     private volatile Map<String, List<ReplicaStatus>> replicas = Map.of();
     private volatile List<String> unavailableNodes = List.of();
-    
+
     private RoleContext context;
     private GatewayRole gateway;
     private RawConnection connection;

@@ -77,8 +77,6 @@ public final class DateFormat {
         return List.of(format.split("\\|\\|", -1)).containsAll(List.of(other.format.split("\\|\\|", -1)));
     }
 
-    
-
     /** Throws {@link IllegalArgumentException} for a pattern that can print but not parse, such as {@code hh:mm}. */
     void checkPatterns() {
         alternatives.forEach(Alternative::checkPattern);

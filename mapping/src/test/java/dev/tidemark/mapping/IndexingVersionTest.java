@@ -129,7 +129,6 @@ class IndexingVersionTest {
         }
         assertThat(describeValues(createSchema(analysis, properties, 3), source))
                 .isEqualTo(expectedInVersion3);
-        
     }
 
     @ParameterizedTest

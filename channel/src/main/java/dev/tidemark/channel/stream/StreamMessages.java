@@ -37,9 +37,12 @@ public final class StreamMessages {
             History history,
             @Nullable ShardFilter filter,
             long creditBytes) implements ChannelMessage {
-/** A publisher of release 0.3.0 fragments no batch without this property. */
-@JsonProperty boolean acceptsFragments() { return true; }
-}
+        /** A publisher of release 0.3.0 fragments no batch without this property. */
+        @JsonProperty
+        boolean acceptsFragments() {
+            return true;
+        }
+    }
 
     /**
      * One batch, or a fragment of its payload. The frames of a subscription are numbered from 0, and their batches are

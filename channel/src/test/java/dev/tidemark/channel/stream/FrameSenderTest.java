@@ -46,7 +46,8 @@ class FrameSenderTest {
         assertThat(sender.canSend()).isTrue();
     }
 
-    @Test void fragmentsABatchForASubscriberInAnotherRegion() {
+    @Test
+    void fragmentsABatchForASubscriberInAnotherRegion() {
         Topology topology = new Topology(
                 "home",
                 List.of(
@@ -70,7 +71,8 @@ class FrameSenderTest {
         sender.sendBatch(new Batch(1, 1, null, new byte[100_000]));
         simulation.runFor(Duration.ofMillis(200));
 
-assertThat(frames).hasSize(4); assertThat(frames.stream()
+        assertThat(frames).hasSize(4);
+        assertThat(frames.stream()
                         .mapToInt(frame -> frame.batch().payload().length)
                         .sum())
                 .isEqualTo(100_000);

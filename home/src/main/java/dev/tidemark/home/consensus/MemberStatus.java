@@ -51,10 +51,7 @@ record MemberStatus(
      * @param stateBlocked whether a read or write of the node's state has been running for an election timeout
      */
     record MemberStatusResponse(
-            MemberStatus status,
-            Map<String, Long> incarnations,
-            Outages outages,
-            boolean stateBlocked) {}
+            MemberStatus status, Map<String, Long> incarnations, Outages outages, boolean stateBlocked) {}
 
     static MemberStatus ofEmpty(MemberIdentity identity) {
         return new MemberStatus(identity, Activity.INACTIVE, 0, LogPosition.NONE, List.of());

@@ -255,7 +255,8 @@ class LogRecoveryTest {
                     if (node == 2) {
                         afterAnswerOfNode2.run();
                     }
-                    return CompletableFuture.completedFuture(new MemberStatusResponse(answer, Map.of(), null, false));
+                    return CompletableFuture.completedFuture(new MemberStatusResponse(
+                            answer, Map.of(), new LeaderConnectivity.Outages(List.of(), List.of()), false));
                 });
             }
         }

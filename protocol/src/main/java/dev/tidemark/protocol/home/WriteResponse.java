@@ -10,6 +10,9 @@ import java.util.List;
  *     {@code timestamp}, and so was not executed
  */
 public record WriteResponse(List<WriteResult> results, LeaderTimestamp timestamp) {
-/** A gateway of release 0.3.0 sends neither a {@link CatalogChangeRequest} nor {@code if_max_seq_no} without this property. */
-@JsonProperty boolean ordersCatalogChanges() { return true; }
+    /** A gateway of release 0.3.0 sends neither a {@link CatalogChangeRequest} nor {@code if_max_seq_no} without this property. */
+    @JsonProperty
+    boolean ordersCatalogChanges() {
+        return true;
+    }
 }
