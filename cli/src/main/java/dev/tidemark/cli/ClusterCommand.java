@@ -60,7 +60,8 @@ final class ClusterCommand {
     @Command(name = "nodes", description = "Lists the nodes, and what each draining one waits for.")
     void listNodes(@Mixin UrlOption gateway) throws IOException {
         JsonNode nodes = fetchNodes(gateway);
-        printLine(ROW_FORMAT.formatted("node", "region", "roles", "state", "available", "voting", "replicas", "version", ""));
+        printLine(ROW_FORMAT.formatted(
+                "node", "region", "roles", "state", "available", "voting", "replicas", "version", ""));
         for (JsonNode node : nodes) {
             printLine(ROW_FORMAT.formatted(
                     node.path("name").asString(),
@@ -69,7 +70,8 @@ final class ClusterCommand {
                     node.path("state").asString(),
                     node.path("available").isBoolean() ? node.path("available").asString() : "-",
                     node.path("voting_relay").asString(),
-                    node.path("replica_count").asString(), node.path("build_version").stringValueOpt().orElse("-"),
+                    node.path("replica_count").asString(),
+                    node.path("build_version").stringValueOpt().orElse("-"),
                     node.path("safe_to_stop").asBoolean()
                             ? "safe to stop"
                             : node.path("drain_blocker").stringValueOpt().orElse("")));

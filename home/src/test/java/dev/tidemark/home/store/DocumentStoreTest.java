@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Layout;
@@ -46,6 +47,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class DocumentStoreTest {
     private static final long INDEX_ID = 1;
@@ -95,6 +98,26 @@ class DocumentStoreTest {
         expected.forEach((id, record) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true))
                 .usingRecursiveComparison()
                 .isEqualTo(DocumentState.ofRecord(record)));
+    }
+
+    @Test
+    void writesTheFormatOfThePreviousReleaseUntilTheClusterVersionRises() throws RocksDBException {
+        assertThat(readCheckpointFormatVersion("before")).isEqualTo(3);
+
+        catalog = catalog.withSeqNo(++seqNo).withClusterVersion(ClusterVersion.V0_4);
+        writeDocuments(10);
+
+        assertThat(readCheckpointFormatVersion("after")).isEqualTo(4);
+    }
+
+    private int readCheckpointFormatVersion(String name) throws RocksDBException {
+        store.createCheckpoint(directory.resolve(name));
+        try (RocksDB db = RocksDB.openReadOnly(directory.resolve(name).toString())) {
+            return Json.BINARY_MAPPER
+                    .readTree(db.get("progress".getBytes(UTF_8)))
+                    .required("formatVersion")
+                    .asInt();
+        }
     }
 
     @Test
