@@ -29,6 +29,7 @@ import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.LostHistoryGuard;
 import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.protocol.home.CheckpointProtocol.Chunk;
 import dev.tidemark.protocol.home.CheckpointProtocol.CreateLogCheckpoint;
 import dev.tidemark.protocol.home.CheckpointProtocol.Manifest;
@@ -95,6 +96,7 @@ class HomeRoleTest {
     private Endpoint endpoint;
     private HomeClient client;
     private WriteSender writeSender;
+    private CatalogChangeSender changeSender;
     private long indexId;
     private int roundCount;
     private Settings nodeSettings = SETTINGS;
@@ -107,8 +109,11 @@ class HomeRoleTest {
         endpoint = context.endpoint();
         client = new RoutingHomeClient(context);
         writeSender = new WriteSender(context, client);
+        changeSender = new CatalogChangeSender(context, client);
         LOG_NODES.forEach(this::awaitRecovered);
-        indexId = callLeader(new CreateIndexRequest("items", new byte[0]), false)
+        indexId = changeSender
+                .sendChange(new CreateIndexRequest("items", new byte[0]), TIMEOUT)
+                .join()
                 .catalog()
                 .seqNo();
         updateAllDocuments();
@@ -338,7 +343,7 @@ class HomeRoleTest {
                 .isTrue();
         assertThat(lost.history().conflictsWith(backup.manifest().seqNo(), restored.history(), restored.seqNo()))
                 .isFalse();
-        callLeader(new ReleaseWriteHoldRequest(), true);
+        changeSender.sendChange(new ReleaseWriteHoldRequest(), TIMEOUT).join();
         updateAllDocuments();
     }
 

@@ -28,7 +28,6 @@ import dev.tidemark.protocol.home.AllowCutoverRequest;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CatalogChangeRequest;
-import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CommitPosition;
 import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
@@ -154,11 +153,6 @@ final class Leader {
 
     CompletableFuture<CatalogChangeRequest.Result> executeChange(CatalogChangeRequest request) {
         return changeSequencer.executeRequest(request, () -> prepareChange(request.change()));
-    }
-
-    /** Executes {@code change} without a check for duplicates or for its order. */
-    CompletableFuture<CatalogResponse> executeUnorderedChange(CatalogChange change) {
-        return prepareChange(change).thenCompose(catalogService::changeCatalog);
     }
 
     /** Leaves a refusal to the transition, because an earlier transmission of {@code change} may be its cause. */

@@ -11,7 +11,6 @@ import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentReader;
-import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CatalogChangeRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
@@ -75,7 +74,6 @@ public final class LeaderService {
                 GetCatalogRequest.class,
                 (current, _) -> current.getCatalogService().changeCatalog(CatalogEditor::catalog));
         registerHandler(CatalogChangeRequest.class, Leader::executeChange);
-        registerUnorderedChanges(CatalogChange.class);
         ClusterReporter reporter = new ClusterReporter(context.metrics());
         loop.schedulePeriodically(REPORT_INTERVAL, () -> {
             Leader current = leader;
@@ -156,16 +154,6 @@ public final class LeaderService {
                         .changeCatalog(
                                 editor -> new MembershipEditor(editor).admitRelay(request.region(), request.version()))
                         .thenApply(_ -> new Acknowledgement()));
-    }
-
-    private <Q extends CatalogChange> void registerUnorderedChanges(Class<Q> type) {
-        if (type.isSealed()) {
-            for (Class<?> subtype : type.getPermittedSubclasses()) {
-                registerUnorderedChanges(subtype.asSubclass(CatalogChange.class));
-            }
-        } else {
-            registerHandler(type, Leader::executeUnorderedChange);
-        }
     }
 
     private <R, Q extends Request<R>> void registerHandler(

@@ -66,7 +66,10 @@ public final class LeaderWarmUp {
 
     private static CompletableFuture<WriteResponse> runWrites(ThreadEventLoop loop, Topology topology) {
         Leader leader = createPrivateLeader(loop, AppliedState.createEmpty(topology), new EmptyStore());
-        return leader.executeUnorderedChange(new CreateIndexRequest(INDEX_NAME, DEFINITION.getBytes(UTF_8)))
+        CatalogService catalogService = leader.getCatalogService();
+        return catalogService
+                .prepareCreation(new CreateIndexRequest(INDEX_NAME, DEFINITION.getBytes(UTF_8)))
+                .thenCompose(catalogService::changeCatalog)
                 .thenCompose(_ -> executeRequest(leader, createRequest()));
     }
 

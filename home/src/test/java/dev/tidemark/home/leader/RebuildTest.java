@@ -18,6 +18,7 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.protocol.home.AbortRebuildRequest;
 import dev.tidemark.protocol.home.AllowCutoverRequest;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
+import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetRebuildRequest;
@@ -31,12 +32,12 @@ import dev.tidemark.protocol.home.RollBackRegionRequest;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
-import dev.tidemark.transport.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,7 +74,7 @@ class RebuildTest {
 
     @Test
     void switchesEachRegionWhenAllOfItsReplicasAreCurrent() {
-        assertFailure(new GetRebuildRequest(INDEX_NAME), 404);
+        assertFailure(home.send(new GetRebuildRequest(INDEX_NAME)), 404);
         Generation target = beginRebuild("{'settings':{'number_of_shards':2}}");
         assertThat(target.source()).isEqualTo(Generation.Source.LOCAL);
         assertThat(target.layout().replicaCount()).isEqualTo(1);
@@ -571,8 +572,12 @@ class RebuildTest {
         return home.call(new GetRebuildRequest(INDEX_NAME));
     }
 
-    private void assertFailure(Request<?> request, int expectedStatus) {
-        assertThatThrownBy(() -> home.call(request))
+    private void assertFailure(CatalogChange change, int expectedStatus) {
+        assertFailure(home.send(change), expectedStatus);
+    }
+
+    private void assertFailure(CompletableFuture<?> response, int expectedStatus) {
+        assertThatThrownBy(() -> home.awaitResponse(response))
                 .isInstanceOfSatisfying(
                         ApiException.class,
                         failure -> assertThat(failure.getStatus()).isEqualTo(expectedStatus));

@@ -28,8 +28,11 @@ import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.StoreUpdate;
+import dev.tidemark.protocol.home.CatalogChange;
+import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CreateIndexRequest;
+import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.WriteDelivery;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
@@ -102,6 +105,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     private final ProposedRecords proposedRecords = new ProposedRecords();
     private final List<StoreUpdate> committedUpdates = new ArrayList<>();
 
+    private final CatalogChangeSender changeSender;
     private final LeaderService service;
     private final CommitTimeline timeline;
     private final Deque<Append> uncommitted = new ArrayDeque<>();
@@ -127,6 +131,16 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
             TOPOLOGY.nodes()
                     .forEach(node -> getMemberVersions().observeBuildNumber(node.name(), buildVersion.getNumber()));
         }
+        changeSender = new CatalogChangeSender(clientContext, new HomeClient() {
+            @Override
+            public <R> CompletableFuture<R> callLeader(
+                    Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+                return send(request);
+            }
+
+            @Override
+            public void setRouteToHome(List<String> via) {}
+        });
         timeline = new CommitTimeline(context.loop().getNanoTime());
         service = new LeaderService(context, context.loop(), this, timeline, this::findLeader);
         startTerm();
@@ -225,6 +239,14 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** Returns the response, or throws the {@link ApiException}. */
     <R> R call(Request<R> request) {
         return awaitResponse(send(request));
+    }
+
+    CompletableFuture<CatalogResponse> send(CatalogChange change) {
+        return changeSender.sendChange(change, Duration.ofMinutes(1));
+    }
+
+    CatalogResponse call(CatalogChange change) {
+        return awaitResponse(send(change));
     }
 
     <R> R awaitResponse(CompletableFuture<R> response) {

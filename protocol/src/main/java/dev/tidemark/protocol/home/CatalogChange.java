@@ -1,13 +1,11 @@
 package dev.tidemark.protocol.home;
 
-import dev.tidemark.transport.Request;
 import java.util.List;
 
 /**
  * A change of the catalog that a client asks for. {@link CatalogChangeSender} sends it inside a {@link CatalogChangeRequest}.
- * It travels as a request of its own only from or to a node of release 0.2.0, during a rolling upgrade.
  */
-public sealed interface CatalogChange extends Request<CatalogResponse>
+public sealed interface CatalogChange
         permits CatalogChange.OfIndex,
                 AddNodesRequest,
                 CreateIndexRequest,
@@ -43,10 +41,5 @@ public sealed interface CatalogChange extends Request<CatalogResponse>
     /** Returns the names or aliases by which this change selects existing indexes. */
     default List<String> listTargetNames() {
         return List.of();
-    }
-
-    @Override
-    default Class<CatalogResponse> getResponseType() {
-        return CatalogResponse.class;
     }
 }

@@ -9,6 +9,9 @@ import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RegionReadExecutor;
 import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.protocol.home.CatalogChange;
+import dev.tidemark.protocol.home.CatalogChangeSender;
+import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
@@ -35,6 +38,7 @@ final class GatewayNode {
     private final Checkers checkers;
     private final HomeClient home;
     private final WriteSender writeSender;
+    private final CatalogChangeSender changeSender;
     private final RegionReader reader;
     private int pendingReadCount;
 
@@ -43,6 +47,7 @@ final class GatewayNode {
         this.checkers = checkers;
         home = new RoutingHomeClient(context);
         writeSender = new WriteSender(context, home);
+        changeSender = new CatalogChangeSender(context, home);
         reader = RegionReadExecutor.start(context, home, context.loop());
     }
 
@@ -52,6 +57,10 @@ final class GatewayNode {
 
     CompletableFuture<List<WriteResult>> sendWrites(List<WriteOperation> operations) {
         return writeSender.sendRequest(new WriteRequest(operations), WRITE_TIMEOUT);
+    }
+
+    CompletableFuture<CatalogResponse> callHome(CatalogChange change) {
+        return changeSender.sendChange(change, HOME_TIMEOUT);
     }
 
     <R> CompletableFuture<R> callHome(Request<R> request) {

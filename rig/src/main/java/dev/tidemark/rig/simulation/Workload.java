@@ -13,6 +13,8 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.protocol.home.AbortRebuildRequest;
 import dev.tidemark.protocol.home.AllowCutoverRequest;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
+import dev.tidemark.protocol.home.CatalogChange;
+import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The clients and the operator. They use random gateways, and ignore every failure. */
@@ -224,11 +227,17 @@ final class Workload {
         }
     }
 
+    private CompletableFuture<CatalogResponse> callHome(CatalogChange change) {
+        return callGateway(gateway -> gateway.callHome(change));
+    }
+
     private <R> CompletableFuture<R> callHome(Request<R> request) {
+        return callGateway(gateway -> gateway.callHome(request));
+    }
+
+    private <R> CompletableFuture<R> callGateway(Function<GatewayNode, CompletableFuture<R>> call) {
         List<GatewayNode> gateways = SimulatedCluster.listGateways(cluster.listNodes());
-        return gateways.isEmpty()
-                ? new CompletableFuture<>()
-                : Scenario.selectElement(random, gateways).callHome(request);
+        return gateways.isEmpty() ? new CompletableFuture<>() : call.apply(Scenario.selectElement(random, gateways));
     }
 
     private void repeatTask(int maxIntervalMs, Runnable task) {
