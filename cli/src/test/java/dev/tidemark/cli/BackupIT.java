@@ -150,9 +150,14 @@ class BackupIT {
         cluster.createIndex("offers", ONE_SHARD);
         cluster.execute(HOME, "PUT", "/offers/_alias/market", "");
         cluster.execute(HOME, "PUT", "/offers/_doc/sold", "{}");
+        String restorePath = createDeletedIndex("revived");
         Path backup = processes.getDirectory().resolve("held-backup");
         runCommand(0, "backup", "--url", getUrl(), "--to", backup);
         cluster.execute(HOME, "DELETE", "/offers/_doc/sold", "");
+        cluster.execute(HOME, "POST", restorePath, "");
+        cluster.execute(HOME, "DELETE", "/revived/_doc/sold", "");
+        cluster.execute(HOME, "PUT", "/revived/_doc/added", "{}");
+        int lostGeneration = readCurrentView(REMOTE, "revived").generation();
         cluster.createIndex("successor", ONE_SHARD);
         cluster.execute(HOME, "DELETE", "/offers/_alias/market", "");
         cluster.execute(HOME, "PUT", "/successor/_alias/market", "");
@@ -164,13 +169,20 @@ class BackupIT {
         checkMismatch(HOME, "offers", lost);
 
         checkWritesHeld();
-        List.of("offers", "successor").forEach(index -> exportIndex(0, backup, index));
+        List.of("offers", "successor", "revived").forEach(index -> exportIndex(0, backup, index));
         runCommand(0, "reseed", "--url", getUrl(), "--discard-region-data");
         processes.awaitGreen(TestCluster.TIMEOUT);
         assertThat(cluster.execute(REMOTE, "GET", "/_cluster/health", "")
                         .required("warnings")
                         .toString())
                 .contains("holds writes");
+
+        assertThat(loadExport(1, "revived")).contains("GET /_deleted_indices");
+        cluster.execute(HOME, "POST", restorePath, "");
+        loadExport(0, "revived");
+        View revived = readCurrentView(REMOTE, "revived");
+        assertThat(revived.seqNosById()).containsOnlyKeys("kept", "added");
+        assertThat(revived.generation()).isGreaterThan(lostGeneration);
 
         assertThat(loadExport(0, "offers")).contains("holds writes until the exports of [\"successor\"]");
         Path corruptFile = processes.getDirectory().resolve("corrupt.ndjson");
@@ -189,6 +201,19 @@ class BackupIT {
         assertThat(cluster.execute(REMOTE, "PUT", "/market/_doc/new", "{}").has("_seq_no"))
                 .isTrue();
         assertThat(readCurrentView(REMOTE, "successor").seqNosById()).containsOnlyKeys("new");
+    }
+
+    /** Returns the path that restores the index. */
+    private static String createDeletedIndex(String index) throws IOException {
+        cluster.createIndex(index, ONE_SHARD);
+        for (String id : List.of("kept", "sold")) {
+            cluster.execute(HOME, "PUT", "/" + index + "/_doc/" + id, "{}");
+        }
+        cluster.execute(HOME, "DELETE", "/" + index, "");
+        return "/_deleted_indices/"
+                + cluster.execute(HOME, "GET", "/_deleted_indices", "")
+                        .findValuesAsString("uuid")
+                        .getLast() + "/_restore";
     }
 
     private static void checkWritesHeld() throws IOException {
