@@ -4,7 +4,6 @@ import dev.tidemark.query.aggregation.BucketAggregation;
 import dev.tidemark.query.aggregation.DateHistogramAggregation;
 import dev.tidemark.query.aggregation.FiltersAggregation;
 import dev.tidemark.query.aggregation.HistogramAggregation;
-import dev.tidemark.query.aggregation.NumericValues;
 import dev.tidemark.query.aggregation.RangeAggregation;
 import dev.tidemark.query.aggregation.SingleBucketAggregation;
 import dev.tidemark.query.aggregation.TermsAggregation;
@@ -35,8 +34,8 @@ final class KeySources {
     private KeySource createKeySource(BucketAggregation aggregation) {
         return switch (aggregation) {
             case TermsAggregation terms ->
-                terms.getNumericInput() instanceof NumericValues input
-                        ? new NumericKeys(input)
+                terms.getNumericInput() != null
+                        ? new NumericKeys(terms.getNumericInput())
                         : createTermKeys(terms.getFieldName(), terms.getMissingTerm());
             case RangeAggregation range -> new RangeKeys(range.getInput(), range.getRanges());
             case HistogramAggregation histogram ->
