@@ -67,6 +67,7 @@ class BackupIT {
             cluster.execute(HOME, "PUT", "/exported/_doc/" + id, "{}");
         }
         cluster.execute(HOME, "DELETE", "/exported/_doc/relisted", "");
+        createVersionedDocuments();
         cluster.createIndex("recreated", ONE_SHARD);
         cluster.execute(HOME, "PUT", "/recreated/_doc/old", "{}");
         cluster.createIndex("previous", ONE_SHARD);
@@ -90,6 +91,7 @@ class BackupIT {
                 HOME, "PUT", "/exported/_doc/changed?version=70&version_type=external", "{\"price\":1.50,\"cost\":1}");
         cluster.execute(HOME, "DELETE", "/exported/_doc/deleted", "");
         changeExportedIndexes();
+        changeVersionedDocuments();
         assertThat(exportIndex(1, backup, "exported")).contains("the region follows home");
         View lost = writeLostRecords();
 
@@ -117,7 +119,7 @@ class BackupIT {
         checkRefusedFreshness("items");
 
         assertThat(exportIndex(0, backup, "shop")).contains("exported 3 documents and 2 deletes");
-        List.of("recreated", "previous", "next").forEach(index -> exportIndex(0, backup, index));
+        List.of("recreated", "previous", "next", "versioned").forEach(index -> exportIndex(0, backup, index));
         assertThat(exportIndex(0, backup, "lost")).contains("exported 0 documents and 0 deletes");
         assertThat(loadExport(1, "shop")).contains("after the re-seed");
         cluster.execute(HOME, "PUT", "/exported/_doc/rewritten", "{\"state\":\"newer\"}");
@@ -132,6 +134,7 @@ class BackupIT {
         checkLiveCluster("items", expected);
 
         checkLoadedExports();
+        checkRestoredExternalVersions();
         assertThat(new String(send(HOME, "GET", "/exported/_doc/changed", "").body(), StandardCharsets.UTF_8))
                 .contains("\"_version\":70", "{\"price\":1.50}");
         assertThat(send(HOME, "POST", "/exported/_search", "{\"_source\": {\"ignore_mapping\": true}}")
@@ -271,6 +274,39 @@ class BackupIT {
         logNodes.forEach(node -> processes.startNode(node, false));
 
         checkLiveCluster("orders", expected);
+    }
+
+    private static void createVersionedDocuments() throws IOException {
+        cluster.createIndex("versioned", "{\"settings\": {\"number_of_shards\": 1, \"allow_recreate\": true}}");
+        for (String id : List.of("unchanged", "updated", "sold")) {
+            assertThat(sendVersionedWrite("PUT", id, 10).status()).isEqualTo(201);
+            cluster.execute(HOME, "POST", "/versioned/_update/" + id, "{\"doc\": {\"views\": 1}}");
+        }
+    }
+
+    private static void changeVersionedDocuments() throws IOException {
+        cluster.execute(HOME, "POST", "/versioned/_update/updated", "{\"doc\": {\"views\": 2}}");
+        assertThat(sendVersionedWrite("DELETE", "sold", 11).describe()).contains("\"_version\":12");
+    }
+
+    private static void checkRestoredExternalVersions() throws IOException {
+        for (int loadCount = 0; loadCount < 2; loadCount++) {
+            assertThat(loadExport(0, "versioned")).contains("2 saved");
+        }
+        for (String id : List.of("unchanged", "updated", "sold")) {
+            assertThat(sendVersionedWrite("PUT", id, 10).status()).as(id).isEqualTo(409);
+        }
+        assertThat(sendVersionedWrite("DELETE", "unchanged", 11).describe()).contains("\"_version\":12");
+        assertThat(sendVersionedWrite("DELETE", "updated", 11).describe()).contains("\"_version\":13");
+        assertThat(sendVersionedWrite("PUT", "sold", 12).describe()).contains("\"_version\":13");
+    }
+
+    private static RestResponse sendVersionedWrite(String method, String id, long version) throws IOException {
+        return send(
+                HOME,
+                method,
+                "/versioned/_doc/" + id + "?version_type=external_gte&version=" + version,
+                method.equals("PUT") ? "{}" : "");
     }
 
     private static void changeExportedIndexes() throws IOException {
