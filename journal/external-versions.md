@@ -35,3 +35,8 @@ exactly, in `listAmbiguousActions`. The property for deletes has none. The first
 that: under `allow_recreate: true` it gets 410.
 
 Accepting the third row's index operation under `always` was considered. It would remove a documented protection: a retried versioned write never revives a deleted listing.
+
+## The audit
+
+Its model takes the rules of the cluster version at its start. On a cluster of 0.3, which may be upgraded meanwhile, it sends only external versions on which both rules agree.
+The first guess, multiples of 2<sup>20</sup>, was not enough: a run repeated a delete's version after a create, which only 0.4 accepts. No such version is repeated now.
