@@ -108,14 +108,14 @@ final class Workload {
     }
 
     /**
- * A cluster of version 0.3 may be upgraded during the audit. The rules of both versions agree on external versions that
- * are far apart, and never equal a saved one.
- */
+     * A cluster of version 0.3 may be upgraded during the audit. The rules of both versions agree on external versions that
+     * are far apart, and never equal a saved one.
+     */
     private long chooseExternalVersion(Document document) {
         int offset = random.nextInt(-1, 4);
         if (!clusterVersion.isAtLeast(ClusterVersion.V0_4)) {
             boolean outdated = offset <= 0 && document.externalVersion > 0;
-return outdated ? document.externalVersion - 1 : lastToken * SPARSE_VERSION_STEP;
+            return outdated ? document.externalVersion - 1 : lastToken * SPARSE_VERSION_STEP;
         }
         return (lastToken % 2 == 0 ? document.version : document.externalVersion) + offset;
     }
