@@ -120,14 +120,17 @@ def start_process(options: argparse.Namespace, name: str, arguments: list[object
         return subprocess.Popen(list(map(str, command)), cwd=options.dir, env=environment, stdout=log, stderr=log)
 
 
-def fetch_text(url: str) -> str:
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) as response:
+def fetch_text(url: str, body: bytes | None = None) -> str:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, body, timeout=10) as response:
         return str(response.read().decode())
 
 
 def wait_until_green(options: argparse.Namespace, processes: Processes) -> None:
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while time.monotonic() < deadline and all(process.poll() is None for process in processes.values()):
+        # A copy of the template answers 409.
+        with contextlib.suppress(OSError):
+            fetch_text(list_gateway_urls(options)[0] + "/_bootstrap?first_history=true", b"")
         with contextlib.suppress(OSError):
             if all('"green"' in fetch_text(url + "/_cluster/health") for url in list_gateway_urls(options)):
                 return

@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any
 
 from harness import Response, wait_until
-from operator_support import MAPPINGS, describe_result, log_step, run_parallel
+from operator_support import MAPPINGS, bootstrap_home, describe_result, log_step, run_parallel
 
 JAVA_OPTIONS = "-Xmx512m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch"
 REGIONS = ["east", "west", "north", "south"]
@@ -157,6 +157,9 @@ class SecureDeployment:
     def create_index(self, node: str, index: str = "listings", **settings: Any) -> None:
         settings = {"number_of_shards": 3, "number_of_replicas": 1, **settings}
         self.require_success(node, "PUT", f"/{index}", {"settings": settings, "mappings": MAPPINGS})
+
+    def bootstrap_home(self, node: str) -> None:
+        bootstrap_home("", send=lambda method, path: self.send_request(node, method, path))
 
     def wait_for_green(self, nodes: list[str], timeout: float = 90) -> None:
         path = "/_cluster/health?wait_for_status=green&timeout=2s"

@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any, Callable, NamedTuple
 
 from harness import CLI, Cluster, Response, send_request, wait_until
+from operator_support import bootstrap_home
 
 # Outgoing loopback connections take ephemeral ports on 127.0.0.1, which could collide with fixed ports there.
 SHAPED_HOST = "127.0.0.2"
@@ -268,6 +269,7 @@ class ShapedCluster:
                             "TIDEMARK_JAVA_OPTS": f"{JAVA_OPTIONS} {os.environ.get('TIDEMARK_JAVA_OPTS', '')}",
                         },
                     )
+            bootstrap_home(self.url)
             wait_for_green(self.url, 90)
         except BaseException:
             self.__exit__()

@@ -2,25 +2,14 @@
 
 With --control home keeps its disks. With --ahead-of-clock, the lost history has a re-seed after its jump to the wall
 clock, and with --restore also a restore. With --clock-set-back, it has the positions of a clock in the year 2096.
+With --epoch, the min_watermark is the write's header, which names its epoch.
 """
 
 import shutil
 import sys
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request
-from operator_support import (
-    LOG_NODES,
-    create_backup,
-    create_index,
-    kill_nodes,
-    refresh_region,
-    restore_home,
-    run_reseed,
-    start_nodes,
-    wait_for_leader,
-    wait_for_mismatch,
-    write_bulk,
-)
+from operator_support import LOG_NODES, bootstrap_home, create_backup, create_index, kill_nodes, refresh_region, restore_home, run_reseed, start_nodes, wait_for_leader, wait_for_mismatch, write_bulk
 
 FUTURE_SEQ_NO = 4_000_000_000_000_000
 
@@ -30,6 +19,7 @@ def restart_home(cluster: Cluster, emptied_nodes: list[str]) -> None:
     for node in emptied_nodes:
         shutil.rmtree(cluster.directory / "data" / node)
     start_nodes(cluster, LOG_NODES)
+    bootstrap_home(cluster.get_url(), first_history=False)
     wait_for_leader(cluster.get_url())
 
 
@@ -57,9 +47,10 @@ def reproduce() -> list[str]:
         restart_home(cluster, [] if IS_CONTROL else LOG_NODES)
         if not IS_CONTROL:
             create_index(url, "listings")
-        seq_no = write_bulk(url, "listings", {"new": {"price": 1}})[0]["_seq_no"]
-        status = send_request("GET", f"{region_url}/listings/_doc/new?min_watermark={seq_no}").status
-        return [f"a get with the min_watermark {seq_no} of its write got 404, expected 412"] if status == 404 else []
+        write = send_request("PUT", f"{url}/listings/_doc/new", {"price": 1})
+        value = write.headers["x-tidemark-min-watermark"] if "--epoch" in sys.argv else write.body["_seq_no"]
+        status = send_request("GET", f"{region_url}/listings/_doc/new?min_watermark={value}").status
+        return [f"a get with the min_watermark {value} of its write got {status}, expected 412"] if status != 412 else []
 
 
 run_reproduction(reproduce)

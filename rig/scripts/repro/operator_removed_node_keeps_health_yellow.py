@@ -14,6 +14,7 @@ def reproduce() -> list[str]:
     nodes = list_nodes("east")
     with SecureDeployment(PROJECT_DIRECTORY, nodes) as deployment:
         deployment.deploy_nodes(nodes, PROJECT_DIRECTORY)
+        deployment.bootstrap_home(nodes[0])
         deployment.wait_for_green(nodes)
         deployment.create_index("east-1")
         deployment.replace_config_entry("east-1", "east-4")

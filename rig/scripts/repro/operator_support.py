@@ -85,6 +85,13 @@ def wait_for_green(url: str, timeout: float = 240) -> None:
         raise RuntimeError(f"{url} is not green after {timeout} s: {get_health(url)}")
 
 
+def bootstrap_home(url: str, first_history: bool = True, send: Callable[..., Response] = send_request) -> None:
+    """Repeats the bootstrap until its status is final. Nodes of 0.3.0 or earlier refuse it, and need none."""
+    path = f"/_bootstrap?first_history={str(first_history).lower()}"
+    if not wait_until(lambda: 200 <= send("POST", url + path).status < 500, 120):
+        raise RuntimeError(f"POST {url}{path} has no final status after 120 s")
+
+
 def get_replication(url: str) -> dict:
     response = send_request("GET", f"{url}/_replication", timeout=10)
     return response.body if response.status == 200 else {"leader": None, "regions": {}}

@@ -5,20 +5,7 @@ then answers a search of one index with the documents of the other. With --contr
 """
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request
-from operator_support import (
-    LOG_NODES,
-    create_index,
-    get_health,
-    get_replication,
-    kill_nodes,
-    log_step,
-    refresh_region,
-    run_membership_command,
-    run_reseed,
-    start_nodes,
-    wait_for_green,
-    write_bulk,
-)
+from operator_support import LOG_NODES, bootstrap_home, create_index, get_health, get_replication, kill_nodes, log_step, refresh_region, run_membership_command, run_reseed, start_nodes, wait_for_green, write_bulk
 
 GATEWAY = "us-east-4"
 
@@ -27,6 +14,7 @@ def start_empty_home(cluster: Cluster, nodes: list[str], indexes: list[str], doc
     url = cluster.get_url()
     kill_nodes(cluster, nodes)
     start_nodes(cluster, nodes, "--wipe")
+    bootstrap_home(url)
     wait_for_green(url)
     for index in indexes:
         create_index(url, index, {"number_of_replicas": 2})

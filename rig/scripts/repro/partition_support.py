@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any, Iterable
 
 from harness import CLI, Response, send_request
+from operator_support import bootstrap_home
 from history_support import get_witness_directory, require_condition, require_status, wait_for_green
 
 HOME_REGION = "east"
@@ -93,6 +94,7 @@ class PartitionedCluster:
         try:
             for node in self.roles_by_node:
                 self.start_node(node)
+            bootstrap_home(self.get_url(self.list_nodes("gateway")[0]))
             self.wait_for_green(120)
         except BaseException:
             self.__exit__()

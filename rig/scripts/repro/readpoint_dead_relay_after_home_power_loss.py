@@ -1,7 +1,7 @@
-"""FT-20, FT-16: after a power loss of home, a region with one dead relay and one rebooted relay never answers again.
+"""FT-20, FT-16: after a power loss of home, a region with one dead relay and rebooted ones never answers again.
 
-All machines of home lose power, and that of one relay does not return. No disk is old or lost. Expected: reads resume once
-the region has caught up with home and 31 s have passed (docs/guarantees.md). With --control, the log nodes keep running.
+All machines of home lose power, and that of one relay does not return. Expected: reads get 503, because old disks would look the
+same, and resume once that relay starts empty (docs/guarantees.md). With --control, the log nodes keep running, and the relay stays dead.
 """
 
 import shutil
@@ -27,6 +27,10 @@ def reproduce() -> list[str]:
         start_nodes(cluster, [node for node in nodes if node != dead_relay])
         log_step(f"{wait_for_leader(url)} leads")
         count_url = f"{url}/listings/_count"
+        if not IS_CONTROL:
+            if wait_until(lambda: send_request("GET", count_url).status == 200, 40):
+                return [f"the region answers without {dead_relay}, which may hold a later read point"]
+            start_nodes(cluster, [dead_relay], "--wipe")
         if wait_until(lambda: send_request("GET", count_url).status == 200, RECOVERY_TIMEOUT):
             log_step("the region answers")
             return []

@@ -1,7 +1,7 @@
 """FT-20: after a reboot of home on its current disks, a region with one dead relay does not answer again.
 
 us-west-3 is dead. us-west-2 reboots, and so do the log nodes. No disk is old and no write is lost. Expected: us-west answers once
-us-west-2 has one peer, home and 31 s (docs/log-nodes.md#the-witness). With --control, the log nodes restart without a reboot.
+us-west-3 starts empty, and not before (docs/guarantees.md). With --control, the log nodes restart without a reboot, and us-west-3 stays dead.
 With --expired, us-west-2 does not reboot, but is stopped for 35 s.
 """
 
@@ -61,6 +61,10 @@ def reproduce() -> list[str]:
             shutil.rmtree(get_witness_directory(cluster.directory, "us-west-2"))
         start_nodes(cluster, ["us-west-2"])
         log_step("us-west-2 has started")
+        if not IS_CONTROL:
+            if wait_until(lambda: get_status(0) == 200, 40):
+                return ["us-west answers without us-west-3, which may hold a later read point"]
+            start_nodes(cluster, ["us-west-3"], "--wipe")
         if not wait_until(lambda: get_status(seq_no) == 200, READ_TIMEOUT):
             return [f"{READ_TIMEOUT} s after the start of us-west-2, a read has status {get_status(0)}, expected 200"]
         log_step("us-west answers")

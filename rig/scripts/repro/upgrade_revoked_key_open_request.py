@@ -42,6 +42,7 @@ def reproduce() -> list[str]:
                 connection.close()
 
         deployment.start_nodes()
+        wait_until(lambda: 200 <= get_status("admin", "POST", "/_bootstrap") < 500, 240)
         health_path = "/_cluster/health?wait_for_status=green&timeout=2s"
         if not wait_until(lambda: get_status("admin", "GET", health_path) == 200, 240):
             raise RuntimeError(f"not green; exit codes {deployment.get_exit_codes()}")

@@ -30,6 +30,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             InitCommand.class,
             NodeCommand.class,
+            BootstrapCommand.class,
             LoadCommand.class,
             StatusCommand.class,
             ClusterCommand.class,

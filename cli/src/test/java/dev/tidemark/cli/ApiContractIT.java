@@ -265,6 +265,10 @@ class ApiContractIT {
                 .required("_seq_no")
                 .asLong();
         assertLabel(sendRequest(200, "GET /fresh/_doc/1?freshness_timeout=60s&min_watermark=" + seqNo, ""), false);
+        String minWatermark = sendRequest(200, "POST /fresh/_bulk", "{\"index\":{\"_id\":\"3\"}}\n{}\n")
+                .headers()
+                .get("X-Tidemark-Min-Watermark");
+        sendRequest(200, "GET /fresh/_doc/3?freshness_timeout=60s&min_watermark=" + minWatermark, "");
         assertLabel(sendRequest(404, "GET /fresh/_doc/2", ""), false);
         JsonNode responses = fetchJson(200, "POST /_msearch", "{\"index\":\"fresh\"}\n{}\n".repeat(2));
         assertThat(responses.findValuesAsString("generation")).containsExactly("1", "1");
@@ -276,6 +280,8 @@ class ApiContractIT {
                             .requiredAt("/_replication/stale")
                             .asBoolean());
             assertLabel(sendRequest(200, "GET /fresh/_search?min_watermark=" + seqNo, ""), true);
+            assertLabel(sendRequest(200, "GET /fresh/_doc/3?min_watermark=" + minWatermark, ""), true);
+            assertLabel(sendRequest(412, "GET /fresh/_doc/1?min_watermark=" + seqNo + ":abc", ""), true);
             assertLabel(sendRequest(412, "GET /fresh/_search?max_lag=1s", ""), true);
             assertError(412, "GET /fresh/_doc/1?min_watermark=" + Long.MAX_VALUE, "", "stale_region_exception");
             // A write that waited for its timeout would outlast the client's.

@@ -241,6 +241,9 @@ class BackupIT {
 
         logNodes.forEach(processes::killNode);
         logNodes.forEach(node -> processes.startNode(node, true));
+        assertThat(send(HOME, "PUT", "/books?timeout=5s", "{}").status()).isEqualTo(503);
+        runCommand(0, "bootstrap", "--url", getUrl());
+        assertThat(runCommand(1, "bootstrap", "--url", getUrl())).contains("already bootstrapped");
         checkMismatch(REMOTE, "books", lost);
         cluster.execute(HOME, "PUT", "/books", "{}");
         Map<String, Long> expected = new TreeMap<>();

@@ -92,6 +92,13 @@ class PackageIT {
         try (RestClient admin = createClient("admin");
                 RestClient reader = createClient("read")) {
             RestTarget gateway = admin.openTarget(URI.create(url));
+            runCommand(
+                    0,
+                    LAUNCHER,
+                    "bootstrap",
+                    "--url=" + url,
+                    "--ca-cert=admin/ca.crt",
+                    "--api-key-file=admin/secrets/admin.api-key");
             RestRequest health = RestRequest.create("GET", "/_cluster/health?wait_for_status=green&timeout=5s");
             waitFor("green").until(() -> gateway.execute(health).status() == 200);
 

@@ -306,6 +306,22 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     }
 
     @Test
+    void returnsAndParsesAMinWatermarkWithItsEpoch() throws Exception {
+        connection.sendRequest("PUT /items/_doc/4", "{}");
+        homeCalls.take().saveOperations();
+        assertThat(connection.readResponse().headers()).containsEntry("X-Tidemark-Min-Watermark", "4:7");
+
+        String read = "GET /items?freshness_timeout=0s&min_watermark=";
+        assertThat(connection
+                        .execute(read + "4:ffffffffffffffff&min_watermark=8:7", "")
+                        .getText())
+                .contains(new FreshnessDemand(8, List.of(-1L, EPOCH_ID), null, Duration.ZERO).toString());
+        for (String value : List.of("4:", ":7", "4:7:7", "-4:7")) {
+            assertThat(connection.execute(read + value, "").getText()).as(value).contains("400", "min_watermark");
+        }
+    }
+
+    @Test
     void takesTheStrictestOfRepeatedDemands() throws IOException {
         for (String path : List.of("/items", "/_cat/indices")) {
             String demands = "?min_watermark=8&min_watermark=7&max_lag=2s&max_lag=9s";

@@ -30,6 +30,7 @@ import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.LostHistoryGuard;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.protocol.home.CatalogChangeSender;
+import dev.tidemark.protocol.home.BootstrapRequest;
 import dev.tidemark.protocol.home.CheckpointProtocol.Chunk;
 import dev.tidemark.protocol.home.CheckpointProtocol.CreateLogCheckpoint;
 import dev.tidemark.protocol.home.CheckpointProtocol.Manifest;
@@ -110,6 +111,7 @@ class HomeRoleTest {
         client = new RoutingHomeClient(context);
         writeSender = new WriteSender(context, client);
         changeSender = new CatalogChangeSender(context, client);
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> callNode("log-1", new BootstrapRequest(true)) != null);
         LOG_NODES.forEach(this::awaitRecovered);
         indexId = changeSender
                 .sendChange(new CreateIndexRequest("items", new byte[0]), TIMEOUT)

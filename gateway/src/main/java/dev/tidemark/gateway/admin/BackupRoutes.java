@@ -7,6 +7,7 @@ import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.home.BootstrapRequest;
 import dev.tidemark.protocol.home.CheckpointProtocol;
 import dev.tidemark.protocol.home.CheckpointProtocol.CreateLogCheckpoint;
 import dev.tidemark.protocol.home.CheckpointProtocol.Manifest;
@@ -25,17 +26,19 @@ import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The endpoints that export a checkpoint of the home store, and the one that re-seeds the regions. */
+/** The endpoints that export a checkpoint of the home store, and those that bootstrap home and re-seed the regions. */
 public record BackupRoutes(RoleContext context, HomeCalls home) {
     public static final String CHECKSUM_HEADER = "X-Tidemark-Crc32c";
 
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofSeconds(20);
 
     public List<Route> listRoutes() {
         return List.of(
                 Route.of("POST /_backup", Access.ADMIN, Set.of(), this::createCheckpoint),
                 Route.of("GET /_backup/{node}/{id}", Access.ADMIN, Set.of("file", "offset"), this::readChunk),
                 Route.of("DELETE /_backup/{node}/{id}", Access.ADMIN, Set.of(), this::releaseCheckpoint),
+                Route.of("POST /_bootstrap", Access.ADMIN, Set.of("first_history"), this::bootstrapHome),
                 Route.of("POST /_reseed", Access.ADMIN, HomeCalls.TIMEOUT_PARAMETERS, this::reseedRegions));
     }
 
@@ -78,6 +81,16 @@ public record BackupRoutes(RoleContext context, HomeCalls home) {
         context.endpoint()
                 .send(getLogNode(request), Lane.CONTROL, new ReleaseLogCheckpoint(parseCheckpointId(request)));
         return CompletableFuture.completedFuture(RestResponse.ofAcknowledgement());
+    }
+
+    private CompletableFuture<RestResponse> bootstrapHome(RestRequest request) {
+        return context.endpoint()
+                .call(
+                        new Address(context.getTopology().listLogNodes().getFirst(), Role.LOG),
+                        Lane.CONTROL,
+                        new BootstrapRequest(request.getBoolean("first_history", false)),
+                        BOOTSTRAP_TIMEOUT)
+                .thenApply(_ -> RestResponse.ofAcknowledgement());
     }
 
     private CompletableFuture<RestResponse> reseedRegions(RestRequest request) {

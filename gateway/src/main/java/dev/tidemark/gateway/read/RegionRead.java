@@ -167,6 +167,9 @@ final class RegionRead<T> {
         if (point.tick().seqNo() < demand.minWatermark()) {
             return "its watermark is " + point.tick().seqNo() + ", below min_watermark " + demand.minWatermark();
         }
+        if (!demand.acceptsHistory(point.catalog().history(), point.tick().seqNo())) {
+            return "its history lacks the epoch of min_watermark " + demand.minWatermark();
+        }
         Long lagMs = point.lagMs();
         Duration maxLag = demand.maxLag();
         return maxLag != null && (lagMs == null || lagMs > maxLag.toMillis())

@@ -12,11 +12,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** The freshness parameters and headers of a read, and the headers of its response. Immutable. */
 public final class ReadProtocol {
     public static final Set<String> FRESHNESS_PARAMETERS = Set.of("min_watermark", "max_lag", "freshness_timeout");
+
+    private static final String MIN_WATERMARK_HEADER = "X-Tidemark-Min-Watermark";
+
+    /** A value of {@code min_watermark}: {@code SEQ_NO}, or {@code SEQ_NO:EPOCH} with a hexadecimal epoch id. */
+    private record MinWatermark(long seqNo, OptionalLong epochId) {}
 
     private final Duration defaultTimeout;
 
@@ -26,23 +32,38 @@ public final class ReadProtocol {
 
     /** A demand that is given several times, as a parameter or as a header, takes the strictest value. */
     public FreshnessDemand parseDemand(RestRequest request) {
-        List<Long> watermarks =
-                request.parseAllValues("min_watermark", "X-Tidemark-Min-Watermark", ReadProtocol::parseWatermark);
+        List<MinWatermark> watermarks =
+                request.parseAllValues("min_watermark", MIN_WATERMARK_HEADER, ReadProtocol::parseWatermark);
         List<Duration> lags = request.parseAllValues("max_lag", "X-Tidemark-Max-Lag", Units::parseDuration);
-        long minWatermark = watermarks.isEmpty() ? 0 : Collections.max(watermarks);
+        long minWatermark = 0;
+        List<Long> epochIds = new ArrayList<>();
+        for (MinWatermark watermark : watermarks) {
+            minWatermark = Math.max(minWatermark, watermark.seqNo());
+            watermark.epochId().ifPresent(epochIds::add);
+        }
         Duration maxLag = lags.isEmpty() ? null : Collections.min(lags);
         Duration timeout = request.getDuration("freshness_timeout", defaultTimeout);
         return minWatermark == 0 && maxLag == null
                 ? FreshnessDemand.NONE
-                : new FreshnessDemand(minWatermark, maxLag, timeout);
+                : new FreshnessDemand(minWatermark, epochIds, maxLag, timeout);
     }
 
-    private static long parseWatermark(String text) {
-        long watermark = Long.parseLong(text);
-        if (watermark < 0) {
+    private static MinWatermark parseWatermark(String text) {
+        String[] parts = text.split(":", 2);
+        long seqNo = Long.parseLong(parts[0]);
+        if (seqNo < 0) {
             throw new IllegalArgumentException("expected a non-negative integer");
         }
-        return watermark;
+        return new MinWatermark(
+                seqNo,
+                parts.length == 1 ? OptionalLong.empty() : OptionalLong.of(Long.parseUnsignedLong(parts[1], 16)));
+    }
+
+    /** Adds the {@code min_watermark} that only a history with the write at {@code seqNo} meets, unless {@code seqNo} is 0. */
+    public static RestResponse addMinWatermarkHeader(RestResponse response, long seqNo, long epochId) {
+        return seqNo == 0
+                ? response
+                : response.withHeader(MIN_WATERMARK_HEADER, seqNo + ":" + Long.toHexString(epochId));
     }
 
     /** Adds the replication headers; {@code generation} is 0 if the read named no existing index. */

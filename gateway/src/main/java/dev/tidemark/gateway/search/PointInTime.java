@@ -6,6 +6,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
@@ -72,6 +73,15 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                     412,
                     "stale_region_exception",
                     "the point in time has the watermark " + watermark + ", below min_watermark "
+                            + demand.minWatermark());
+        }
+        History history = current.getCatalog().history();
+        // A point from before a re-seed may belong to any history.
+        if (!demand.acceptsHistory(watermark < history.reseedSeqNo() ? History.EMPTY : history, watermark)) {
+            throw new ApiException(
+                    412,
+                    "stale_region_exception",
+                    "the point in time at watermark " + watermark + " lacks the epoch of min_watermark "
                             + demand.minWatermark());
         }
         if (demand.maxLag() != null && watermark != current.getWatermark()) {

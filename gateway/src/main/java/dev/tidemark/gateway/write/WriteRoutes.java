@@ -115,8 +115,9 @@ public final class WriteRoutes {
         return forwarder
                 .sendOperation(item.toOperation(request.getBody()), writeOptions)
                 .thenCompose(result -> finishWrites(request, writeOptions, List.of(item), List.of(result)))
-                .thenApply(results ->
-                        WriteResponses.formatSingleResult(item, results.getFirst(), writeOptions.forcesRefresh()));
+                .thenApply(results -> addMinWatermarkHeader(
+                        results,
+                        WriteResponses.formatSingleResult(item, results.getFirst(), writeOptions.forcesRefresh())));
     }
 
     /** The high-level REST client repeats this property of an update's body in the URL. */
@@ -143,12 +144,23 @@ public final class WriteRoutes {
                 .sendRemainingItems()
                 .thenCompose(results -> finishWrites(request, writeOptions, items, results))
                 .thenApplyAsync(
-                        results -> WriteResponses.formatBulkResults(
-                                items,
+                        results -> addMinWatermarkHeader(
                                 results,
-                                writeOptions.forcesRefresh(),
-                                (loop.getNanoTime() - startNanos) / 1_000_000),
+                                WriteResponses.formatBulkResults(
+                                        items,
+                                        results,
+                                        writeOptions.forcesRefresh(),
+                                        (loop.getNanoTime() - startNanos) / 1_000_000)),
                         writeOptions.refresh() == WriteOptions.Refresh.FALSE ? Runnable::run : workers);
+    }
+
+    private RestResponse addMinWatermarkHeader(List<WriteResult> results, RestResponse response) {
+        return ReadProtocol.addMinWatermarkHeader(response, findLastSeqNo(results), forwarder.getLastEpochId());
+    }
+
+    /** Returns 0 if no result has a position. */
+    private static long findLastSeqNo(List<WriteResult> results) {
+        return results.stream().mapToLong(WriteResult::seqNo).max().orElse(0);
     }
 
     private CompletableFuture<RestResponse> deleteByQuery(RestRequest request) {
@@ -187,9 +199,7 @@ public final class WriteRoutes {
     /** A write that is saved but not searchable in time gets 504: success would break the promise of a refresh. */
     private CompletableFuture<List<WriteResult>> awaitRefresh(
             RestRequest request, WriteOptions writeOptions, List<WriteItem> items, List<WriteResult> results) {
-        long lastSeqNo = writeOptions.refresh() == WriteOptions.Refresh.FALSE
-                ? 0
-                : results.stream().mapToLong(WriteResult::seqNo).max().orElse(0);
+        long lastSeqNo = writeOptions.refresh() == WriteOptions.Refresh.FALSE ? 0 : findLastSeqNo(results);
         if (lastSeqNo == 0) {
             return CompletableFuture.completedFuture(results);
         }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -149,25 +148,14 @@ final class LogRecovery {
             }
         }
         Optional<MemberStatus> leader = round.findWorkingLeader();
-        List<String> logNodes = context.getTopology().listLogNodes();
-        List<String> unresponsiveNodes = round.listUnresponsiveNodes(logNodes);
-        boolean historyExists = round.answers().stream()
-                .map(MemberStatus::identity)
-                .anyMatch(identity -> identity.group() != null || identity.damage() != null);
         if (leader.isPresent()) {
             joinLeader(leader.get(), false);
-        } else if (historyExists) {
+        } else if (round.answers().stream().map(MemberStatus::identity).anyMatch(MemberIdentity::hasHistory)) {
             warnPeriodically("has no usable log, and waits for the other log nodes to elect a leader");
-        } else if (unresponsiveNodes.isEmpty()
-                && logNodes.indexOf(context.node().name()) == 0) {
-            // Only the first node creates a group, so that two nodes never found one each.
-            List<MemberId> founders = logNodes.stream()
-                    .map(node -> round.findAnswer(node).orElseThrow().identity().id())
-                    .toList();
-            foundGroup(new Group(
-                    new UUID(context.random().nextLong(), context.random().nextLong()), founders));
         } else {
-            warnPeriodically("is empty, and cannot start a new cluster before " + unresponsiveNodes + " report empty");
+            warnPeriodically(
+                    "is empty, and reaches no log node with a history. For a new cluster, run 'tidemark bootstrap'."
+                            + " Otherwise start the log nodes that have their disks and list them in cluster.yaml, or restore a backup");
         }
     }
 

@@ -212,6 +212,10 @@ final class LogStorage {
         }
     }
 
+    boolean isTermFileMissing(Group group) {
+        return Files.notExists(getSegmentDirectory(group).resolve("raft-meta"));
+    }
+
     /** Throws if Ratis has failed to store its term. It only logs that, and then remains a candidate without an election. */
     void checkTermFile(Group group) throws IOException {
         Path file = getSegmentDirectory(group).resolve("raft-meta");

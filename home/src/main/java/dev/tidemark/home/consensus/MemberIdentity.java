@@ -19,4 +19,9 @@ record MemberIdentity(
     static MemberIdentity ofMember(MemberId id, Group group) {
         return new MemberIdentity(id, group, null);
     }
+
+    /** Returns whether the node belongs to a group, or did before its data was damaged. */
+    boolean hasHistory() {
+        return group != null || damage != null;
+    }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.runtime.EventLoop;
@@ -8,6 +9,8 @@ import dev.tidemark.core.runtime.UnreadableFileException;
 import dev.tidemark.home.consensus.CheckpointDownload.InsufficientSpaceException;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberWitness.Promises;
+import dev.tidemark.protocol.home.BootstrapRequest;
+import dev.tidemark.transport.Acknowledgement;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
@@ -72,6 +75,10 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private LogPosition catchUpTarget = LogPosition.NONE;
     private boolean forced;
+
+    /** See {@link BootstrapRequest#firstHistory}. */
+    private boolean firstHistory;
+
     private long nextConflictReportNanos = System.nanoTime();
 
     MemberSupervisor(
@@ -138,6 +145,28 @@ final class MemberSupervisor implements LogRecovery.Listener {
             unsavedDamage = reason;
             openDisk();
         });
+    }
+
+    CompletableFuture<Acknowledgement> bootstrapGroup(BootstrapRequest request) {
+        return StatusRound.pollWithoutIncarnations(context)
+                .thenApplyAsync(
+                        round -> {
+                            Group group = GroupBootstrap.createGroup(context, round);
+                            MemberIdentity identity = emptyIdentity;
+                            if (identity != null && group.founders().contains(identity.id())) {
+                                firstHistory = request.firstHistory();
+                                foundGroup(group);
+                            }
+                            if (findMember()
+                                    .filter(current ->
+                                            group.equals(current.getIdentity().group()))
+                                    .isEmpty()) {
+                                throw ApiException.unavailable("log node ["
+                                        + context.node().name() + "] has not started the new group; see its log");
+                            }
+                            return new Acknowledgement();
+                        },
+                        context.loop());
     }
 
     void closeMember() {
@@ -208,7 +237,12 @@ final class MemberSupervisor implements LogRecovery.Listener {
         if (identity.group() == null) {
             emptyIdentity = identity;
         } else {
-            if (forced) {
+            // The first epoch of a new group then counts as a possible rollback, because regions may hold an earlier
+            // history.
+            boolean mayReplaceHistory = !firstHistory
+                    && identity.group().founders().getFirst().equals(identity.id())
+                    && storage.isTermFileMissing(identity.group());
+            if (forced || mayReplaceHistory) {
                 storage.skipAbandonedTerms(identity.group());
             }
             startServer(identity);

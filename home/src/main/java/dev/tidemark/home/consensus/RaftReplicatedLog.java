@@ -7,6 +7,7 @@ import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.home.consensus.LeaderConnectivity.Outages;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;
+import dev.tidemark.protocol.home.BootstrapRequest;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -89,6 +90,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         context.endpoint()
                 .onRequest(
                         MemberStatusRequest.class, log.statusLoop, (_, request) -> log.reportStatus(context, request));
+        context.endpoint()
+                .onRequest(
+                        BootstrapRequest.class,
+                        log.supervisorLoop,
+                        (_, request) -> log.supervisor.bootstrapGroup(request));
         new CheckpointSource(
                         storage.getCheckpointDirectory().resolve("outgoing"),
                         log.uploadLoop,

@@ -2,6 +2,7 @@ package dev.tidemark.home.leader;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.home.sequencer.Proposer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -28,6 +29,7 @@ public final class LostHistoryGuard {
     private final LongSupplier unusedSeqNo;
     private boolean checked;
 
+    /** {@code unusedSeqNo} returns the position of the wall clock, or 0 if the term is not to skip any. */
     LostHistoryGuard(Proposer proposer, RegionMonitor regions, LongSupplier unusedSeqNo) {
         this.proposer = proposer;
         this.regions = regions;
@@ -45,14 +47,25 @@ public final class LostHistoryGuard {
             return;
         }
         checked = true;
+        long clockSeqNo = unusedSeqNo.getAsLong();
+        if (clockSeqNo == 0) {
+            return;
+        }
         Catalog catalog = proposer.getCatalog();
         List<String> unverifiedRegions = new ArrayList<>(catalog.topology().listRegions());
         regions.listRecentStatuses().stream()
                 .filter(this::followsThisHistory)
                 .forEach(status -> unverifiedRegions.remove(status.region()));
-        long seqNo = unusedSeqNo.getAsLong();
+        long restoreSeqNo = catalog.history().findPossibleRestoreSeqNo(proposer.getNextSeqNo() - 1);
+        // These positions exceed the clock only if it is wrong, or was.
+        long lostSeqNo = regions.listRecentStatuses().stream()
+                .filter(status -> status.link().needsReseed())
+                .mapToLong(
+                        status -> Math.max(status.point().seqNo(), status.link().receivedSeqNo()))
+                .reduce(restoreSeqNo, Math::max);
+        long seqNo = History.computeUnusedSeqNo(lostSeqNo, clockSeqNo);
         // A rollback can also have lost the addition of a region.
-        boolean mayLackRegions = catalog.history().findPossibleRestoreSeqNo(proposer.getNextSeqNo() - 1) > 0;
+        boolean mayLackRegions = restoreSeqNo > 0;
         if (seqNo > proposer.getNextSeqNo() && (mayLackRegions || !unverifiedRegions.isEmpty())) {
             LOG.info(
                     "writes continue after seq_no {}, because the regions {} or unknown ones may hold later positions than home",

@@ -2,6 +2,8 @@ package dev.tidemark.home.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -11,6 +13,7 @@ import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.home.TestPorts;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
+import dev.tidemark.protocol.home.BootstrapRequest;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
@@ -93,14 +96,34 @@ final class LogCluster implements AutoCloseable {
         return new Topology("home", List.copyOf(specs));
     }
 
-    /** Starts every node that is down, and waits until all have recovered. */
+    /** Starts every node that is down, bootstraps them if none has ever run, and waits until all have recovered. */
     void startAll() throws IOException {
+        boolean newCluster = specs.stream()
+                .allMatch(spec -> !endpoints.containsKey(spec.name()) && Files.notExists(getLogDirectory(spec.name())));
         for (NodeSpec spec : specs) {
             if (!nodes.containsKey(spec.name())) {
                 startNode(spec.name());
             }
         }
+        if (newCluster) {
+            bootstrapGroup(specs.getFirst().name(), true);
+        }
         await().until(() -> nodes.values().stream().allMatch(node -> node.log().isRecovered()));
+    }
+
+    /** Returns the HTTP status of the first answer other than 503. */
+    int bootstrapGroup(String name, boolean firstHistory) {
+        return await().until(() -> sendBootstrap(name, firstHistory), status -> status != 503);
+    }
+
+    int sendBootstrap(String name, boolean firstHistory) {
+        return getNode(name)
+                .context()
+                .endpoint()
+                .call(new Address(name, Role.LOG), Lane.CONTROL, new BootstrapRequest(firstHistory), TIMEOUT)
+                .handle((_, failure) ->
+                        failure == null ? 200 : ((ApiException) Futures.unwrapFailure(failure)).getStatus())
+                .join();
     }
 
     Node startNode(String name) throws IOException {

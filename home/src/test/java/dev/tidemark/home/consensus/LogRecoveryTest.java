@@ -98,20 +98,18 @@ class LogRecoveryTest {
     }
 
     @Property(tries = 20, seed = SEED)
-    void onlyTheFirstNodeFoundsAGroupAndOnlyIfEveryNodeIsEmpty(@ForAll long seed) {
+    void createsAGroupOnlyOnRequestAndOnlyIfEveryNodeIsEmpty(@ForAll long seed) {
         Scenario scenario = new Scenario(seed, 3);
         scenario.reportEmpty(0, false);
         scenario.reportEmpty(1, false);
         scenario.startRecovery(1, false);
-        assertThat(scenario.startRecovery(0, true))
-                .as("one node is unresponsive")
-                .isEmpty();
-
+        scenario.startRecovery(0, true);
+        assertThat(scenario.requestBootstraps()).as("one node is unresponsive").isEmpty();
         scenario.reportEmpty(2, true);
-        assertThat(scenario.runRounds()).as("one node is damaged").isEmpty();
-
+        assertThat(scenario.requestBootstraps()).as("one node is damaged").isEmpty();
         scenario.reportEmpty(2, false);
-        assertThat(scenario.runRounds()).containsExactly(scenario.group.founders());
+        assertThat(scenario.runRounds()).isEmpty();
+        assertThat(scenario.requestBootstraps()).map(Group::founders).containsOnly(scenario.group.founders());
     }
 
     @Property(tries = 20, seed = SEED)
@@ -223,6 +221,18 @@ class LogRecoveryTest {
                     _ -> wallClockMillis,
                     this);
             return runRounds();
+        }
+
+        /** Returns the groups that node 0 creates for 100 requests. */
+        List<Group> requestBootstraps() {
+            RoleContext context = Objects.requireNonNull(contexts.get(0));
+            List<Group> groups = new ArrayList<>();
+            for (int i = 0; i < 100; i++) {
+                var _ = StatusRound.pollWithoutIncarnations(context)
+                        .thenAccept(round -> groups.add(GroupBootstrap.createGroup(context, round)));
+                simulation.runFor(Duration.ofSeconds(5));
+            }
+            return groups;
         }
 
         List<Object> runRounds() {

@@ -95,6 +95,15 @@ class LostHistoryGuardTest {
     }
 
     @Test
+    void skipsPastAReportedLostHistoryThatIsAheadOfTheClock() {
+        home.unusedSeqNo = CLOCK_SEQ_NO;
+        home.createIndex("listings", "{}");
+        sendReport("us", null, 2 * CLOCK_SEQ_NO, true);
+
+        assertThat(writeDocument()).isGreaterThan(2 * CLOCK_SEQ_NO + History.SKIPPED_SEQ_NO_COUNT);
+    }
+
+    @Test
     void keepsPositionsExactAsDoublesUnderAWrongClock() {
         assertThat(LostHistoryGuard.computeUnusedSeqNo(Instant.ofEpochSecond(1_800_000_000)))
                 .isEqualTo(CLOCK_SEQ_NO);

@@ -61,6 +61,11 @@ record ClusterDirectory(Path root) {
         return root.resolve("cluster.yaml");
     }
 
+    /** This file exists from the creation of a cluster id until its bootstrap, so that an interrupted first start can be repeated. */
+    Path getBootstrapMarkerFile() {
+        return root.resolve("bootstrap-pending");
+    }
+
     SecurityDirectory getSecurityDirectory() {
         return new SecurityDirectory(root);
     }

@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,7 +80,12 @@ final class ClusterLauncher {
                 directory.writeState(state);
                 ClusterProcess emulator = launchEmulator(directory, spec);
                 if (emulator.isRunning()) {
-                    writeConfig(directory, new ClusterConfig(clusterId, state.topology(), createSettings(spec)));
+                    writeFile(
+                            directory.getConfigFile(),
+                            new ClusterConfig(clusterId, state.topology(), createSettings(spec)).toYaml());
+                    if (stored.isEmpty()) {
+                        writeFile(directory.getBootstrapMarkerFile(), "");
+                    }
                     launchNodes(directory, spec, state.topology());
                     return;
                 }
@@ -216,11 +222,11 @@ final class ClusterLauncher {
         return new Settings(values);
     }
 
-    private static void writeConfig(ClusterDirectory directory, ClusterConfig config) {
+    private static void writeFile(Path file, String text) {
         try {
-            Files.writeString(directory.getConfigFile(), config.toYaml());
+            Files.writeString(file, text);
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot write " + directory.getConfigFile() + ": " + e, e);
+            throw new UncheckedIOException("cannot write " + file + ": " + e, e);
         }
     }
 }

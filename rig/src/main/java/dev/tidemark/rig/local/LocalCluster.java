@@ -67,6 +67,7 @@ public final class LocalCluster implements AutoCloseable {
                 Runtime.getRuntime().addShutdownHook(abortHook);
                 ClusterLauncher.launchCluster(cluster.directory, spec);
             });
+            cluster.maybeBootstrapHome();
             cluster.awaitGreen(START_TIMEOUT);
             return cluster;
         } catch (RuntimeException e) {
@@ -77,6 +78,31 @@ public final class LocalCluster implements AutoCloseable {
         } finally {
             ShutdownHooks.removeHook(abortHook);
         }
+    }
+
+    /** Every final status counts as success: a restored home needs no bootstrap, and release 0.3.0 has no such route. */
+    private void maybeBootstrapHome() {
+        if (Files.notExists(directory.getBootstrapMarkerFile())) {
+            return;
+        }
+        Topology topology = getTopology();
+        String node = topology.listNodes(topology.homeRegion(), Role.GATEWAY).getFirst();
+        List<ClusterProcess> processes = listProcesses();
+        try (RestClient client = new RestClient(1, loadCredentials(getDirectory()))) {
+            RestTarget gateway = client.openTarget(directory.getGatewayUri(topology.getNode(node)));
+            boolean answered = ClusterProcess.waitUntil(START_TIMEOUT, () -> {
+                processes.forEach(ClusterProcess::requireRunning);
+                return gateway.send(RestRequest.create("POST", "/_bootstrap?first_history=true")
+                                .withTimeout(HEALTH_TIMEOUT))
+                        .handle((response, failure) -> failure == null && !RestTarget.isRetryable(response.status()))
+                        .join();
+            });
+            if (!answered) {
+                throw new IllegalStateException("gateway [" + node + "] has not bootstrapped home after "
+                        + START_TIMEOUT.toSeconds() + " s. " + describeLog(node));
+            }
+        }
+        deleteRecursively(directory.getBootstrapMarkerFile());
     }
 
     /** Returns the cluster in {@code directory}, which another process may have started. */
