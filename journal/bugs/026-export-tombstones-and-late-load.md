@@ -76,4 +76,4 @@ current within 3 s. The jump makes it copy instead of replay: with replays force
 **Rejected.** A smaller fixed skip, as first planned: relays knew a restore by the length of its epoch, and an ordinary epoch can have any small length.
 
 **Limit.** If the clock is set back behind the lost history, an empty home and a cut-off region still give the 404 (`--clock-set-back`). To that home, the run equals the first start of a cluster with one
-region down, in which it must accept writes, and it has no input that bounds the lost positions. To the region, it equals an ordinary cut.
+region down, in which it must accept writes, and it has no input that bounds the lost positions. To the region, it equals an ordinary cut. [296](296-min-watermark-met-by-lost-history.md) adds a watermark that needs no clock.

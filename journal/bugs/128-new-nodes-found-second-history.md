@@ -22,4 +22,4 @@ it. The exclusion is in memory, and the leader renews it after their restart. A 
 they restart while the cluster has no leader, or if the leader fails before its first request.
 
 **Limit.** If every log node in an outdated `cluster.yaml` is emptied while the later ones are paused or down, they found a new history (`operator_emptied_nodes_with_outdated_config.py --paused`).
-No fix is possible: their files, disks and messages are exactly those of a cluster's first start. At least three log nodes have then lost their disks at once.
+No fix is possible: their files, disks and messages are exactly those of a cluster's first start. At least three log nodes have then lost their disks at once. That claim was wrong; see [298](298-emptied-nodes-start-new-history.md).

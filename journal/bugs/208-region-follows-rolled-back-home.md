@@ -16,7 +16,7 @@ treat that epoch as a restore if one of them is empty. The mark is in the id bec
 **Tried in vain.** At first relays waited whatever their disks, which stopped reads after ordinary faults ([251](251-home-reboot-blocks-region.md)).
 
 **Limit.** With an old disk in place of the empty one, the region still follows. Every running node then has exactly the state of a run in which all lost power at the old position and one relay stayed
-down, and there reads must resume.
+down, and there reads must resume. [297](297-old-relay-disk-vouches-for-rollback.md) drops that premise.
 
 **Rejected.** Waiting after every election would stop reads after ordinary double faults. Deriving the mark from the jump of the Raft term would also mark `--force-recovery`, whose dead node
 usually has one of the home region's relays; there the operator vouches for the disk. The fix of [269](269-lagging-node-leads-after-rollback.md) later chose it.

@@ -12,4 +12,4 @@
 
 **Cost.** Positions always jump after a reboot of most log nodes.
 
-**Limit.** An emptied home whose `cluster.yaml` lacks a region starts like a new cluster, without a jump.
+**Limit.** An emptied home whose `cluster.yaml` lacks a region starts like a new cluster, without a jump. Fixed by [296](296-min-watermark-met-by-lost-history.md).

@@ -10,4 +10,4 @@
 
 **Tests.** `RestoredHomeTest.twoRelaysWithTheirDisksFollowARebootedHome`; the scripts `readpoint_dead_relay_after_home_power_loss` and `readpoint_home_reboot_blocks_region`.
 
-**Cost.** One component of a relay's status, and the limit in the entry of 208.
+**Cost.** One component of a relay's status, and the limit in the entry of 208. That limit was a wrong answer, so [297](297-old-relay-disk-vouches-for-rollback.md) reverts this fix.

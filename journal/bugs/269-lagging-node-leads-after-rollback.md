@@ -16,4 +16,4 @@ restarts between Raft's first entry and its epoch; neither race was reproduced.
 **Cost.** `--force-recovery` on a log node now counts as a reboot of most log nodes: positions jump, and a region with both a dead and an emptied relay waits until the first is started or replaced. The entry of 208
 rejected that, before [251](251-home-reboot-blocks-region.md) limited the wait to such regions. A clock that is behind the last term skips none, so it now gives no mark; the fault model excludes it.
 
-**Lead.** By reading, the mark is still lost if the next leader has started from a store that was flushed between the first entry of the skipped term and its epoch.
+**Lead.** By reading, the mark is still lost if the next leader has started from a store that was flushed between the first entry of the skipped term and its epoch. Fixed by [290](290-flushed-store-loses-rollback-mark.md).

@@ -9,7 +9,20 @@ import shutil
 import sys
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request
-from operator_support import LOG_NODES, bootstrap_home, create_backup, create_index, kill_nodes, refresh_region, restore_home, run_reseed, start_nodes, wait_for_leader, wait_for_mismatch, write_bulk
+from operator_support import (
+    LOG_NODES,
+    bootstrap_home,
+    create_backup,
+    create_index,
+    kill_nodes,
+    refresh_region,
+    restore_home,
+    run_reseed,
+    start_nodes,
+    wait_for_leader,
+    wait_for_mismatch,
+    write_bulk,
+)
 
 FUTURE_SEQ_NO = 4_000_000_000_000_000
 
@@ -50,7 +63,9 @@ def reproduce() -> list[str]:
         write = send_request("PUT", f"{url}/listings/_doc/new", {"price": 1})
         value = write.headers["x-tidemark-min-watermark"] if "--epoch" in sys.argv else write.body["_seq_no"]
         status = send_request("GET", f"{region_url}/listings/_doc/new?min_watermark={value}").status
-        return [f"a get with the min_watermark {value} of its write got {status}, expected 412"] if status != 412 else []
+        return (
+            [f"a get with the min_watermark {value} of its write got {status}, expected 412"] if status != 412 else []
+        )
 
 
 run_reproduction(reproduce)

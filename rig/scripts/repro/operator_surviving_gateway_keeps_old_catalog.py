@@ -5,7 +5,21 @@ then answers a search of one index with the documents of the other. With --contr
 """
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request
-from operator_support import LOG_NODES, bootstrap_home, create_index, get_health, get_replication, kill_nodes, log_step, refresh_region, run_membership_command, run_reseed, start_nodes, wait_for_green, write_bulk
+from operator_support import (
+    LOG_NODES,
+    bootstrap_home,
+    create_index,
+    get_health,
+    get_replication,
+    kill_nodes,
+    log_step,
+    refresh_region,
+    run_membership_command,
+    run_reseed,
+    start_nodes,
+    wait_for_green,
+    write_bulk,
+)
 
 GATEWAY = "us-east-4"
 

@@ -117,6 +117,9 @@ final class InitCommand implements Callable<Integer> {
                                 ? "Every certificate and key exists already."
                                 : "Each host needs cluster.yaml, ca.crt, api-keys.txt and its own nodes/NAME.pem. "
                                         + "Keep secrets/ off the hosts.");
+        if (!regions.isEmpty()) {
+            getOutput().println("Once the nodes have started, run 'tidemark bootstrap' once.");
+        }
         return ExitCode.OK;
     }
 

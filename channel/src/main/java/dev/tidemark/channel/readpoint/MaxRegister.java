@@ -14,6 +14,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.protocol.home.CommitPosition;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
@@ -71,6 +72,7 @@ final class MaxRegister {
     private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
     private final long startNanos;
     private Tick syncedTick = Tick.ZERO;
+    private PointEpoch pointEpoch = PointEpoch.NONE;
     private long floorSeqNo = UNKNOWN_SEQ_NO;
     private long minimumIncarnation;
     private boolean forced;
@@ -159,8 +161,10 @@ final class MaxRegister {
                                 new RegisterMerge(0, VotingSet.UNKNOWN),
                                 MERGE_TIMEOUT)
                         .thenAcceptAsync(
-                                value ->
-                                        store.raiseState(Tick.ZERO, Map.of(localNode, value.getIncarnation(localNode))),
+                                value -> {
+                                    pointEpoch = pointEpoch.raiseTo(value);
+                                    store.raiseState(Tick.ZERO, Map.of(localNode, value.getIncarnation(localNode)));
+                                },
                                 context.loop());
             }
         }
@@ -210,6 +214,10 @@ final class MaxRegister {
         return firstHomeSeqNo;
     }
 
+    PointEpoch getPointEpoch() {
+        return pointEpoch;
+    }
+
     Tick getSyncedTick() {
         return syncedTick;
     }
@@ -229,14 +237,26 @@ final class MaxRegister {
         syncedTick = tick;
     }
 
-    /** Takes a commit position of home. It does not bound the points of a replaced relay that is not fenced yet. */
-    void offerHomeFloor(long probeNanoTime, long seqNo) {
+    /**
+     * Takes a commit position of home. It does not bound the points of a replaced relay that is not fenced yet. Nor does it bound those
+     * of a history that home has lost, which two relays can publish until a point has passed the restore.
+     */
+    void offerHomeFloor(long probeNanoTime, CommitPosition position) {
+        long seqNo = position.seqNo();
         firstHomeSeqNo = Math.min(firstHomeSeqNo, seqNo);
         boolean fenced = mergedSeqNo >= 0 || (handoverNanos != null && probeNanoTime - handoverNanos >= 0);
-        if (isVoting() && (!isJoining() || fenced)) {
+        if (isVoting() && (!isJoining() || fenced) && seqNo < floorSeqNo && excludesLostPoints(position)) {
             homeFloorSeqNo = Math.min(homeFloorSeqNo, Math.max(seqNo, mergedSeqNo));
             maybeTakeHomeFloor();
         }
+    }
+
+    /** With a drain, the operator abandons the points that only that relay may hold. */
+    private boolean excludesLostPoints(CommitPosition position) {
+        return mergedSeqNo >= 0
+                || pointEpoch.raiseTo(readValue()).hasPassedRestores(position.history(), position.seqNo())
+                || getVotingSet().listRelays().stream()
+                        .anyMatch(relay -> context.getTopology().getState(relay) != NodeState.ACTIVE);
     }
 
     private void maybeTakeHomeFloor() {
@@ -396,6 +416,7 @@ final class MaxRegister {
                                 store.raiseState(value.tick(), value.incarnations());
                                 observeVotingSet(value.votingSet());
                                 values.add(value);
+                                pointEpoch = pointEpoch.raiseTo(value);
                                 peerIncarnations = value.incarnations();
                             }
                             if (request.votingSet().version() != getVotingSet().version()) {

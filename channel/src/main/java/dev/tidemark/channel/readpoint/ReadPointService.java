@@ -291,7 +291,7 @@ public final class ReadPointService implements RelayObserver {
 
     private void proposeCandidate() {
         if (!register.isRecovered()
-                || servedHistories.hasConflict()
+                || hasServedOtherHistory()
                 || (replicas.isCollectingFirstReports()
                         && !context.getTopology().listNodes(region, Role.INDEX).stream()
                                 .allMatch(replicas::isLive))) {
@@ -362,7 +362,7 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void acceptCommitPosition(long probeNanoTime, CommitPosition position) {
-        boolean mismatch = servedHistories.hasConflict()
+        boolean mismatch = hasServedOtherHistory()
                 || history.conflictsWith(register.getSyncedTick().seqNo(), position.history(), position.seqNo());
         if (mismatch && !historyMismatch) {
             LOG.error(
@@ -377,9 +377,16 @@ public final class ReadPointService implements RelayObserver {
             // A log that ends before home's epoch can still continue in a history that home has lost, whose points
             // exceed the position.
             if (history.containsEpoch(position.history().getLastEpochId())) {
-                register.offerHomeFloor(probeNanoTime, position.seqNo());
+                register.offerHomeFloor(probeNanoTime, position);
             }
         }
+    }
+
+    /** Returns whether an index node or a peer's register has a point that the history of this relay's log lacks. */
+    private boolean hasServedOtherHistory() {
+        return servedHistories.hasConflict()
+                || register.getPointEpoch()
+                        .conflictsWith(history, register.getSyncedTick().seqNo());
     }
 
     private void reportRegion() {

@@ -6,7 +6,10 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.simulator.SimulatedDisk;
 import java.time.Duration;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HomeFloorTest {
     private final SimulatedRegion region = new SimulatedRegion(1);
@@ -32,5 +35,56 @@ class HomeFloorTest {
         region.simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(point).as("relay-3 may hold a later point").isCompletedExceptionally();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesAFloorAfterAPossibleRollbackOnlyIfAPointHasPassedIt(boolean pointHasPassed) {
+        History rolledBack =
+                region.homeHistory.appendEpoch(History.createRollbackEpochId(8), pointHasPassed ? 2 : 1_000_000);
+        if (pointHasPassed) {
+            region.homeHistory = rolledBack;
+            region.catalog = region.catalog.withHistory(rolledBack);
+        }
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.network.getProcess("relay-2").kill();
+        region.network.getProcess("relay-3").kill();
+
+        region.startRelay("relay-2", new SimulatedDisk());
+        enterHistory("relay-2", rolledBack);
+        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(5));
+        var point = region.startGateway("gateway-1").exchange(Tick.ZERO);
+        region.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(point.state()).isEqualTo(pointHasPassed ? Future.State.SUCCESS : Future.State.FAILED);
+    }
+
+    @Test
+    void reportsAPointOfAnotherHistoryWithoutAnIndexNode() {
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> region.network.getProcess(node).kill());
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.network.getProcess("relay-2").kill();
+        region.startRelay("relay-2", new SimulatedDisk());
+
+        enterHistory("relay-2", region.homeHistory.appendEpoch(History.createRollbackEpochId(8), 15));
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.reportedStatuses)
+                .filteredOn(status -> status.relayNode().equals("relay-2"))
+                .last()
+                .matches(status -> status.link().needsReseed());
+    }
+
+    private void enterHistory(String relay, History history) {
+        region.homeHistory = history;
+        region.observersByRelay
+                .get(relay)
+                .onCatalog(region.catalog
+                        .withHistory(history)
+                        .withSeqNo(history.epochs().getLast().firstSeqNo()));
     }
 }
