@@ -19,6 +19,11 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [flow-control](flow-control.md) | When a region's backlog limits writers |
 | [write-resend](write-resend.md) | Executing a write once across a change of leader |
 | [relisting](relisting.md) | Writes to deleted ids; aliases |
+| [external-versions](external-versions.md) | The last external version as a second number; replayed feeds |
+| [index-condition](index-condition.md) | Writes that follow from a search |
+| [deleted-indexes](deleted-indexes.md) | Restorable deletion of an index |
+| [write-hold](write-hold.md) | Holding writes after a restore |
+| [cluster-version](cluster-version.md) | One committed version, and how earlier builds are refused |
 
 | replication | topic |
 | --- | --- |
@@ -92,6 +97,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [mixed-versions](mixed-versions.md) | Testing a rolling upgrade |
 | [test-changes](test-changes.md) | Each changed fault test, and whether it is as strict |
 | [design-review](design-review.md) | Independent readings of the code |
+| [modules](modules.md) | Separating mappings, queries and messages from the roles |
 | [ci](ci.md) | Running every test on one machine |
 | [small-machines](small-machines.md) | Five regions on two cores |
 | [aot-cache](aot-cache.md) | The JDK's ahead-of-time cache, which is not used |

@@ -170,9 +170,9 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [130](130-documented-restore-directory.md) | fixed | promise | The documented `restore` writes to a directory that the systemd unit does not read. | `operator_documented_restore_directory` |
 | [131](131-backfill-livelock-under-writes.md) | fixed | stall | A paced backfill makes no progress under many writes to its shard. | `core_backfill_livelock_under_writes` |
 | [132](132-new-region-serves-canary.md) | fixed | promise | A region that is added while home is the canary serves the unreleased layout. | `operator_new_region_serves_canary` |
-| [133](133-strict-field-on-old-replicas.md) | fixed | wrong | Caused by the fix of 103: in a rolling upgrade, 0.2.0 replicas store whole documents unindexed. | `upgrade_strict_field_unindexes_document` |
+| [133](133-strict-field-on-old-replicas.md) | fixed | wrong | Caused by the fix of 103: in a rolling upgrade, 0.2.0 replicas store whole documents unindexed. | none |
 | [134](134-hung-leader-blocks-in-logging.md) | fixed | stall | A leader whose disk hangs keeps leading if its standard error is on that disk. | `logdelay_hung_leader_blocks_in_logging` `logdelay_leader_hangs_in_store_read` |
-| [135](135-step-limit-splits-replicas.md) | fixed | wrong | Caused by the fixes of 17 and 36: a write saved in a rolling upgrade stays unindexed on some replicas. | `upgrade_step_limit_splits_replicas` `upgrade_saved_document_above_ceiling` |
+| [135](135-step-limit-splits-replicas.md) | fixed | wrong | Caused by the fixes of 17 and 36: a write saved in a rolling upgrade stays unindexed on some replicas. | `upgrade_saved_document_above_ceiling` |
 | [136](136-slow-disks-elect-nobody.md) | fixed | stall | Caused by the fix of 64: on slow disks, one stall of the leader leaves no leader. | `logdelay_handover_on_slow_disks` |
 | [137](137-unreadable-obsolete-segment.md) | fixed | stall | Caused by the fixes of 108 and 110: a bad sector in an obsolete Raft segment leaves no leader. | `raftsync_obsolete_bad_sector_blocks_election` |
 | [138](138-hung-leader-with-lagging-follower.md) | fixed | stall | A leader whose disk hangs keeps leading while a follower catches up. | `logdelay_hung_leader_with_lagging_follower` |
@@ -182,7 +182,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [142](142-excluded-point-drops-highlights.md) | fixed | wrong | Caused by the fix of 114: excluding a `geo_point`'s coordinates drops every highlight. | `search_excluded_point_drops_highlights` |
 | [143](143-load-discards-recovered-writes.md) | fixed | loss | Caused by the fix of 22: loading an export undoes writes that the restored home confirmed. | `operator_load_discards_recovered_writes` `operator_load_races_with_writer` |
 | [144](144-load-misses-lost-cutover.md) | fixed | wrong | A cutover or rollback after the backup is lost, and `load` exits with 0. | `operator_load_misses_lost_cutover` |
-| [145](145-load-in-mixed-cluster.md) | fixed | promise | Caused by the fixes of 26 and 28: a 0.2.0 leader ignores `if_max_seq_no`, and `load` refuses a mixed cluster. | `upgrade_load_in_mixed_cluster` |
+| [145](145-load-in-mixed-cluster.md) | fixed | promise | Caused by the fixes of 26 and 28: a 0.2.0 leader ignores `if_max_seq_no`, and `load` refuses a mixed cluster. | none |
 | [146](146-revoked-key-waiting-read.md) | fixed | leak | A revoked key reads later writes through a read that waits for `min_watermark`. | `security_revoked_key_waiting_read` |
 | [147](147-migration-drops-versions.md) | fixed | loss | The migration guide's copy drops external versions. | `clients_migration_drops_versions` |
 | [148](148-preview-returns-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `?generation=`. | `security_preview_returns_excluded_fields` |
@@ -198,7 +198,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [158](158-large-definition-not-rebuilt.md) | fixed | promise | A definition over 2 MB can be created, but not rebuilt. | `rebuild_large_definition_refused` |
 | [159](159-preview-refused-after-correction.md) | fixed | promise | Caused by the fix of 118: a ready region refuses previews for a document that has been corrected. | `rebuild_preview_refused_after_correction` |
 | [161](161-exists-ignores-unmapped-fields.md) | fixed | loss | With `dynamic` omitted, `exists` and field patterns skip unmapped fields, so `_delete_by_query` deletes documents that do not match. | `search_exists_ignores_unmapped_fields` |
-| [162](162-synonym-rules-differ.md) | fixed | wrong | Synonym rules pass through earlier synonym filters and `preserve_original`. | `search_synonym_rules_differ` `upgrade_indexing_version_splits_replicas` |
+| [162](162-synonym-rules-differ.md) | fixed | wrong | Synonym rules pass through earlier synonym filters and `preserve_original`. | `search_synonym_rules_differ` |
 | [163](163-busy-workers-delay-revocation.md) | fixed | leak | Heavy reads delay the revocation of a key by over 20 s. | `security_busy_workers_delay_revocation` |
 | [164](164-load-alters-codes-and-ids.md) | fixed | wrong | `load` changes codes and time slots, and takes wrong ids. | `clients_load_alters_codes_and_ids` |
 | [165](165-missing-and-max-docs.md) | fixed | wrong | A URL's `max_docs` replaces a lower one in the body. A date sort misreads a quoted `missing`. | `search_missing_and_max_docs_differ` |
@@ -245,7 +245,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [206](206-migration-replays-refused-writes.md) | fixed | wrong | The migration's replay revives a deleted listing, and saves updates that OpenSearch refused. | `clients_migration_replays_refused_writes` |
 | [207](207-migration-copies-into-used-index.md) | fixed | wrong | The migration's way back keeps deleted listings, and a repeated copy fails for ever. | `clients_migration_copy_into_used_index` |
 | [208](208-region-follows-rolled-back-home.md) | fixed | wrong | A lagging and an emptied relay follow a rolled-back home while the third is down. | `readpoint_region_follows_restored_history --rollback` |
-| [209](209-old-node-joins-late.md) | fixed | wrong | An empty node of 0.2.0 indexes a generation of version 3 by version 2. | `upgrade_old_node_joins_late` |
+| [209](209-old-node-joins-late.md) | fixed | wrong | An empty node of 0.2.0 indexes a generation of version 3 by version 2. | none |
 | [210](210-second-restore-takes-lost-topology.md) | fixed | stall | The second restore of a backup takes the lost topology, and elects no leader. | `operator_second_restore_takes_lost_topology` `operator_gateway_added_after_backup` |
 | [211](211-load-reads-hour-range-as-offset.md) | fixed | wrong | `load` reads the time slot `09:00 -11` as an instant. | `clients_load_reads_hour_range_as_offset` |
 | [212](212-rollback-exposes-hidden-fields.md) | fixed | leak | The rollback of a rebuild that added `_source.excludes` exposes the fields unconfirmed. | `security_rollback_exposes_hidden_fields` `security_rollback_exposes_hidden_fields --region` |
@@ -292,7 +292,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [254](254-unmarked-rollback.md) | fixed | wrong | As 208, if the rolled-back home's first leader restarts before its election. | `readpoint_unmarked_rollback` |
 | [255](255-hung-follower-becomes-leader.md) | fixed | stall | A leader hands over to a follower whose store hangs. | `logdelay_hung_follower_becomes_leader` |
 | [256](256-delete-by-query-ignores-widened-field.md) | fixed | loss | A gap in the fix of 230: `_delete_by_query` misses values that the newer generation adds to an existing field. | `rebuild_delete_by_query_ignores_widened_field` |
-| [257](257-evicted-receipt-fails-write.md) | open | promise | A write fails at a change of leader if later receipts have displaced its own, and the leader has restarted since. | `logfaults_restarted_leader_lacks_receipt --evicted --restarted`; fixed part: `logfaults_restarted_leader_lacks_receipt --evicted` |
+| [257](257-evicted-receipt-fails-write.md) | fixed | promise | A write fails at a change of leader if later receipts have displaced its own. | `logfaults_restarted_leader_lacks_receipt --evicted` `logfaults_restarted_leader_lacks_receipt --evicted --restarted` |
 | [258](258-green-gateway-refuses-writes.md) | fixed | promise | Just after a cut, a green gateway refuses writes. | `region_write_refused_after_heal` † |
 | [259](259-delete-by-query-precedes-cutover-record.md) | fixed | loss | A gap in the fix of 230: right after `PUT _mapping` or a rollback, `_delete_by_query` takes the field for absent. | `rebuild_delete_by_query_precedes_cutover_record` † |
 | [260](260-delete-by-query-ignores-widened-type.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` misses the values that a wider type adds. | `rebuild_delete_by_query_ignores_widened_type` |
@@ -310,13 +310,39 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [272](272-higher-term-blocks-rejoin.md) | fixed | stall | With one of five log nodes dead, a node with a later term than the leader stays out. | `homelog_higher_term_blocks_rejoin` |
 | [273](273-high-level-create-refused.md) | fixed | promise | The high-level client can neither create a document nor update one conditionally. | `clients_high_level_create_refused` |
 | [274](274-isolated-gateway-refuses-writes.md) | fixed | promise | A gap in the fix of 258: just after its own isolation, a green gateway refuses writes. | `partition_isolated_gateway_refuses_writes` † |
-| [275](275-lost-tick-published-after-restore.md) | open | stall | Two relays that follow a restored home publish a lost tick, and their region answers 503 until a re-seed. An unmerged patch is beside the entry. | `readpoint_lost_tick_published_after_restore` |
+| [275](275-lost-tick-published-after-restore.md) | fixed | stall | Two relays that followed a restored home published a lost tick, and their region answered 503 until a re-seed. | `readpoint_lost_tick_published_after_restore` |
 | [276](276-replaying-shard-lifts-flow-control.md) | fixed | promise | One replaying shard lifts flow control for the other indexes of its region. | `flow_replaying_shard_lifts_limit` |
 | [277](277-stream-stalls-after-source-reboot.md) | fixed | stall | A stream stalls after a quick reboot of its source. Shown only in the simulation. | none |
-| [278](278-power-loss-after-reseed.md) | open | stall | A power loss just after a re-seed arrives stops a cut-off region's reads. Shown only in the simulation. | none |
+| [278](278-power-loss-after-reseed.md) | fixed | stall | A power loss just after a re-seed arrived stopped a cut-off region's reads. | none |
 | [279](279-export-skips-gap-in-longest-log.md) | fixed | loss | `export` skips a gap in the longest log, although a shorter one has those records. | `operator_export_skips_gap_in_longest_log` |
 | [280](280-large-inputs-occupy-node.md) | fixed | stall | Megabytes of date math or `mapping` rules, or date formats with hundreds of alternatives, occupy a node for seconds. | `stress_large_inputs_outlast_timeout` |
-| [281](281-three-seeds-fail.md) | open | promise | Three simulated runs fail with no established cause: two without ticks after a log node's drain, and one at a cutover. | none |
+| [281](281-three-seeds-fail.md) | fixed | stall | No request reached a drained log node that still led. | none |
+
+## Found in 0.3.0 or since
+
+| bug | status | class | what happens | scripts |
+| --- | --- | --- | --- | --- |
+| [282](282-late-delete-destroys-recreated-index.md) | fixed | loss | A late `DELETE /index` destroys the recreated index. | none |
+| [283](283-delete-by-query-follows-moved-alias.md) | fixed | loss | A gap in the fix of 259: `_delete_by_query` through a moved alias empties the wrong index. | none |
+| [284](284-delete-by-query-ignores-changed-analysis.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` deletes by the old analysis in a region that awaits its cutover. | none |
+| [285](285-update-consumes-external-version.md) | fixed | wrong | A counter update consumes the database's next version, so the sale's delete gets 409. | FeedReplayTest |
+| [286](286-replay-revives-listing.md) | fixed | wrong | A replayed upsert outranks the versioned delete after it. | FeedReplayTest |
+| [287](287-write-before-load-revives-deleted-document.md) | fixed | loss | After a restore, one update before `load` revives a deleted document. | none |
+| [288](288-update-keeps-other-spelling.md) | fixed | wrong | An update with another spelling of a path keeps the old value. | PartialUpdateTest |
+| [289](289-update-merges-geo-point.md) | fixed | wrong | An update merges a geo point like an object. | PartialUpdateTest |
+| [290](290-flushed-store-loses-rollback-mark.md) | fixed | wrong | A rollback loses its mark if the store is flushed before the first epoch, and a deleted document is back. | HomeRoleTest |
+| [291](291-generation-reveals-hidden-field.md) | fixed | leak | A preview, a rollback or a region that awaits its cutover reveals a hidden field. | none |
+| [292](292-extreme-value-fails-histogram.md) | fixed | promise | One extreme number or date fails every search with a histogram. | none |
+| [293](293-election-races-with-vote.md) | fixed | loss | An election can overwrite a stored vote, or win after it has ended. | ElectionLockTest |
+| [294](294-skipped-writes-are-silent.md) | fixed | wrong | `skip_writes_to_deleted` silently drops the edits of a feed that sends a delete and an upsert. | ApiContractIT |
+| [295](295-export-reads-log-of-restored-history.md) | fixed | loss | An export takes its end from a log of the restored history. | none |
+| [296](296-min-watermark-met-by-lost-history.md) | fixed | wrong | A cut-off region meets `min_watermark` with a lost history. A bare number still can, if home's clock is behind that history. | `operator_min_watermark_met_by_lost_history --clock-set-back --epoch` |
+| [297](297-old-relay-disk-vouches-for-rollback.md) | fixed | wrong | A lagging relay and one on an old disk follow a rolled-back home. | RestoredHomeTest |
+| [298](298-emptied-nodes-start-new-history.md) | fixed | wrong | Emptied log nodes with an outdated `cluster.yaml` start a new history. | `operator_emptied_nodes_with_outdated_config --paused` |
+| [329](329-floor-from-another-history.md) | fixed | wrong | A relay takes its floor from a rolled-back home, and the watermark falls. | HomeFloorTest |
+| [330](330-late-clock-gives-no-rollback-mark.md) | fixed | wrong | A rollback gets no mark if the clock is behind the last term. | HomeRoleTest |
+| [331](331-lost-point-published-after-entry.md) | fixed | wrong | Two relays serve the lost history after the third has left it; after a disk loss, the region changes its history. | HomeFloorTest |
+| [332](332-deletion-passes-later-cutover.md) | fixed | stall | The deletion of one index moved the read point past another's later cutover to a lost shard. | none |
 
 ## Limits for which no fix is known
 
@@ -329,9 +355,8 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | Every copy of a shard has a full disk while another index advances: 503 (77). | A region has one watermark, its answers are exact, and the other index must stay within 3 s. | |
 | The leader of three log nodes fails while a follower catches up: writes wait (67). | A majority must have the log before it saves more. | |
 | In a document of 0.1.0 with over 16,000,000 tokens, the oversized fields are unsearchable on every replica (17). | Indexing them could exhaust the heap. | |
-| An emptied home whose clock is set back, or whose `cluster.yaml` lacks a cut-off region: that region meets `min_watermark` with the lost history (26, 250). | To home this is a first start, and to the region an ordinary cut. | `operator_min_watermark_met_by_lost_history --clock-set-back` |
-| Every log node of an outdated `cluster.yaml` is emptied while the later ones are down: a new history (128). | Their files and messages are those of a first start. | `operator_emptied_nodes_with_outdated_config --paused` |
-| A region follows a rolled-back home if one relay is behind, one has an old disk and one is down (208). | The two cannot tell that from a power loss of home, after which they must answer (251). | |
+| Home loses most log disks, and its clock is behind the lost history: a cut-off region meets a bare `_seq_no` as `min_watermark` with that history (296). | The number names no history. `X-Tidemark-Min-Watermark` does. | `operator_min_watermark_met_by_lost_history --clock-set-back` |
+| A replayed unversioned write outlasts the versioned index operation that follows it (286). | Home cannot tell that from a new write and a retry, where the write must win. | |
 | A node needs over 3 s to analyze one document at the step limit (141). | Flow control cannot divide a document. | |
 | Memory changes after its checksum was verified. | A check cannot follow every read. | |
 | A removed node's certificate works until the CA is replaced. | A choice: a drained gateway must answer until it is stopped. | `security_removed_node_keeps_access` |
@@ -352,10 +377,11 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 Suspected losses and wrong answers come first. Most are from reading.
 
-- A rollback's mark may be lost if a store is flushed between the first entry of a term and its epoch (269). One node that returns with a later term may set a needless mark (272).
-- A preview may expose more of a hidden field after a change of only the analysis settings.
-- With home down, `export` may take the last records of a region that already follows a restored home (239).
-- An abandoned index change is still executed late if it waited inside a proxy, or on a paused machine (265).
+- One node that returns with a later term may set a needless mark (272).
+- A rebuild that indexes more of a hidden field, as by removing a masking normalizer, needs no confirmation (291).
+- After rolled-back disks, if both histories have a catalog at one position, a relay may take a replica's lost tick for its own (275). The entries of 296 and 331 end with further leads.
+- `export` cannot read a restored index from a region that has not finished its backfill. `load` does not repeat a restore that home has lost; it fails and says so (282).
+- An abandoned index change is still executed late if it waited inside a proxy, or on a paused machine (265). A deleted index can be restored, except at cluster version 0.3 (282).
 - On shared cores, `operator_gateway_added_after_backup` (503 after the re-seed) and `operator_dead_relays_with_lagging_survivor` (no takeover shown) each failed once. Neither recurred on cores of its own, and no cause is known.
 - A refused `phrase_prefix` in seed 7000 of the differential test did not recur.
 - Highlights parse each hit whole, and many date formats within the limit may outlast a timeout (280). Resets after a follower's pause may lengthen its reply timeout (191).
