@@ -42,6 +42,8 @@ On three processes with all roles, once each:
 | The raise commits while 0.3.0 is a Raft follower, forced by a planted `node.version` | It halts with `Raft entry has format version 4, expected 2 to 3`. With the new build it catches up. |
 | One new node in a cluster of 0.2.0 | Both sides log the mismatch. Its gateway answers 503, and the others serve. |
 | A full restart from 0.2.0 | All documents are there, and the version is 0.4. |
+| A backup of 0.3.0 is restored on empty disks | The version rises to 0.4. |
+| 0.3.0 restores a backup from after the raise | It refuses the store's format version 4. |
 
 ## Wrong guesses
 

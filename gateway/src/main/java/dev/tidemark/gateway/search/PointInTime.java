@@ -169,13 +169,10 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                                 storedBodies.add(held.scrollBody());
                             })));
                     if (holders.keySet().containsAll(shards)) {
-                        // A node of 0.2.0 stores no body, so a new scroll then keeps it in its id.
-                        byte[] storedBody = isNew && storedBodies.contains(null)
-                                ? null
-                                : storedBodies.stream()
-                                        .filter(Objects::nonNull)
-                                        .findAny()
-                                        .orElse(null);
+                        byte[] storedBody = storedBodies.stream()
+                                .filter(Objects::nonNull)
+                                .findAny()
+                                .orElse(null);
                         return new PinnedSession(current, watermark, holders, storedBody);
                     }
                     if (!isNew) {
