@@ -24,7 +24,7 @@ replaces, and move each new value to the stored key. [The rules](../../docs/writ
 - Expanding all dotted keys of the source. It changes untouched parts of `_source`.
 - Removing the old value and appending the new key. Search is right, but a client that reads `sale.state` from the nested object finds nothing.
 - Expanding the patch's dotted keys. `{"offers.state":"sold"}` would then replace the array `offers`, with all its prices.
-- Letting every value replace the longer keys below it. In an unmapped object whose keys are host names, an update of `example.com` would delete `example.com.au`. A null still does, because it is how an object is cleared.
+- Letting every value replace the longer keys below it. In an unmapped object whose keys are host names, an update of `example.com` would delete `example.com.au`. At first a null still did ([341](341-null-erases-longer-key.md)).
 - Letting the last of two spellings in one patch win. `doc_as_upsert` would give a new document both values and an existing one only the last.
 
 **What remains.** A document that an earlier release gave both values keeps them until that path is written again: nothing tells them from two values that were indexed on purpose.

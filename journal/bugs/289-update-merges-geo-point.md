@@ -6,12 +6,12 @@
 
 **Cause.** The merge ignored the mapping, and produced an object with the keys of both notations.
 
-**Fix.** A value is replaced whole if any generation in use maps its path as a field (`MappedPath`), under every spelling of that path ([288](288-update-keeps-other-spelling.md)).
+**Fix.** A complete point replaces the stored value if any generation in use maps its path as a geo point (`MappedPath`), under every spelling of that path ([288](288-update-keeps-other-spelling.md)).
 
 **Tests.** `PartialUpdateTest`, `DottedPathResolverTest`. `RebuildTest` had asserted the 400; it now sends an incomplete point.
 
-**Cost.** One lookup in each generation's mapping where an object meets an object. An update with `lat` alone no longer keeps the stored `lon`: it is a malformed point.
+**Cost.** One lookup in each generation's mapping where an object meets an object.
 
-**Rejected.** Merging if the result is a valid point. An update would then mean different things by the stored notation, which its sender may not know.
+**Wrong guess.** The first fix replaced the value of every mapped field whole, so `lat` alone erased the stored `lon` ([340](340-partial-point-erases-location.md)).
 
 **What remains.** The content of a `nested` object is not indexed and has no fields, so a point in it merges as an object. Arrays, the usual form of `nested`, are replaced whole.

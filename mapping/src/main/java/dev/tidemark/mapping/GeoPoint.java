@@ -9,6 +9,10 @@ import tools.jackson.databind.JsonNode;
 
 /** A position in degrees. The constructor and the parsers throw {@link IllegalArgumentException}. */
 public record GeoPoint(double latitude, double longitude) {
+    /** The keys of each notation of a point as a JSON object. */
+    public static final List<List<String>> OBJECT_NOTATIONS =
+            List.of(List.of("lat", "lon"), List.of("type", "coordinates"), List.of("geohash"));
+
     private static final Pattern WELL_KNOWN_TEXT = Pattern.compile(
             "\\s*POINT\\s*\\(\\s*(\\S+)\\s+([^\\s)]+)(\\s+[^\\s)]+)?\\s*\\)\\s*", Pattern.CASE_INSENSITIVE);
     private static final String GEOHASH_ALPHABET = "0123456789bcdefghjkmnpqrstuvwxyz";

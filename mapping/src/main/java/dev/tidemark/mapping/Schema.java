@@ -527,7 +527,7 @@ public final class Schema {
     }
 
     /** Returns whether no object above {@code path} has {@code enabled: false}. */
-    boolean readsPath(String path) {
+    public boolean readsPath(String path) {
         for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
             if (mappingsByPath.get(path.substring(0, end)) instanceof ObjectMapping object && !object.enabled()) {
                 return false;

@@ -73,7 +73,6 @@ final class DottedPathResolver {
 
     /** Applies the patch at the path of {@code group}, and returns the cursors below that path. */
     private static List<Cursor> resolveGroup(PathGroup group) {
-        boolean isField = group.path().getKind() == MappedPath.Kind.FIELD;
         List<Cursor> longerKeys = new ArrayList<>();
         List<MergedMember> storedValues = new ArrayList<>();
         List<MergedMember> patchValues = new ArrayList<>();
@@ -84,7 +83,7 @@ final class DottedPathResolver {
                 longerKeys.add(cursor);
             } else if (!member.isInPatch()) {
                 storedValues.add(member);
-            } else if (member.isObject() && !isField) {
+            } else if (member.isObject() && !GeoPointPatch.isCompletePoint(group.path(), member.getPatchValue())) {
                 patchObjects.add(cursor);
             } else {
                 patchValues.add(member);
@@ -92,21 +91,33 @@ final class DottedPathResolver {
         }
 
         List<Cursor> descendants = new ArrayList<>();
-        // No mapping accepts a scalar beside a longer key, so unmapped keys such as "v1" and "v1.1" are independent.
-        boolean replacesLongerKeys = patchValues.stream()
-                .anyMatch(value -> group.path().getKind() != MappedPath.Kind.UNMAPPED || value.representsObject());
+        // Without a mapping, keys such as "9" and "9.5" may be independent.
+        boolean replacesLongerKeys = !patchValues.isEmpty() && group.path().getKind() != MappedPath.Kind.UNMAPPED;
         for (Cursor cursor : longerKeys) {
             descendants.add(new Cursor(cursor.member(), cursor.offset(), cursor.replaced() || replacesLongerKeys));
         }
         if (patchValues.isEmpty()) {
+            if (!storedValues.isEmpty()) {
+                // The members of the patch move to the first stored value.
+                patchObjects.forEach(cursor -> GeoPointPatch.checkPartialPoint(
+                        group.path(),
+                        storedValues.getFirst().getStoredValue(),
+                        cursor.member().getPatchValue()));
+            }
             for (MergedMember stored : storedValues) {
                 if (!stored.isObject() && !patchObjects.isEmpty()) {
                     stored.removeMember();
-                } else if (!isField) {
+                } else {
                     addChildCursors(stored, false, descendants);
                 }
             }
         } else {
+            for (MergedMember value : patchValues) {
+                if (!replacesLongerKeys && !longerKeys.isEmpty()) {
+                    // The objects in an array replace the values of their own paths.
+                    addChildCursors(value, false, descendants);
+                }
+            }
             replaceValues(storedValues, patchValues);
         }
         boolean hasStoredObject = group.cursors().stream()
@@ -114,7 +125,7 @@ final class DottedPathResolver {
                         && (!cursor.isAtEnd() || cursor.member().isObject()));
         for (Cursor cursor : patchObjects) {
             MergedMember object = cursor.member();
-            if (hasStoredObject && !object.isInSource() && object.listChildren().isEmpty()) {
+            if (hasStoredObject && object.isMovable() && object.listChildren().isEmpty()) {
                 object.removeMember();
             }
             addChildCursors(object, cursor.replaced() || !patchValues.isEmpty(), descendants);
@@ -124,7 +135,7 @@ final class DottedPathResolver {
 
     private static void replaceValues(List<MergedMember> storedValues, List<MergedMember> patchValues) {
         Queue<MergedMember> additions = new ArrayDeque<>(patchValues);
-        additions.removeIf(MergedMember::isInSource);
+        additions.removeIf(addition -> !addition.isMovable());
         for (MergedMember stored : storedValues) {
             if (additions.isEmpty() || stored.isInArray()) {
                 stored.removeMember();

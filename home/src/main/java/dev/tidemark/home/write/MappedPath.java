@@ -1,6 +1,6 @@
 package dev.tidemark.home.write;
 
-import dev.tidemark.mapping.FieldMapping;
+import dev.tidemark.mapping.GeoPointMapping;
 import dev.tidemark.mapping.Mapping;
 import dev.tidemark.mapping.Schema;
 import java.util.List;
@@ -8,10 +8,11 @@ import java.util.List;
 /** A path in a source, and what the generations in use map it as. Immutable. */
 final class MappedPath {
     enum Kind {
+        /** Includes every path below a disabled object. */
         UNMAPPED,
-        OBJECT,
-        /** At least one generation maps the path as a field, such as a geo point. */
-        FIELD
+        MAPPED,
+        /** At least one generation maps the path as a geo point. */
+        GEO_POINT
     }
 
     static final MappedPath UNMAPPED = new MappedPath(List.of(), "", Kind.UNMAPPED);
@@ -27,11 +28,16 @@ final class MappedPath {
     }
 
     static MappedPath createRoot(List<Schema> schemas) {
-        return new MappedPath(schemas, "", Kind.OBJECT);
+        return new MappedPath(schemas, "", Kind.MAPPED);
     }
 
     Kind getKind() {
         return kind;
+    }
+
+    /** Returns the dotted name of a mapped path below the root. */
+    String getName() {
+        return childPrefix.substring(0, childPrefix.length() - 1);
     }
 
     /** Returns the path of the member {@code name}, which may be dotted. */
@@ -40,8 +46,8 @@ final class MappedPath {
         Kind childKind = Kind.UNMAPPED;
         for (Schema schema : schemas) {
             Mapping mapping = schema.findMapping(path);
-            if (mapping != null && childKind != Kind.FIELD) {
-                childKind = mapping instanceof FieldMapping ? Kind.FIELD : Kind.OBJECT;
+            if (mapping != null && childKind != Kind.GEO_POINT && schema.readsPath(path)) {
+                childKind = mapping instanceof GeoPointMapping ? Kind.GEO_POINT : Kind.MAPPED;
             }
         }
         return childKind == Kind.UNMAPPED ? UNMAPPED : new MappedPath(schemas, path + ".", childKind);

@@ -3,7 +3,7 @@ package dev.tidemark.home.write;
 import dev.tidemark.home.write.JsonMembers.Member;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.util.ByteArrayBuilder;
 
@@ -50,6 +50,11 @@ final class MergedMember {
         return inArray;
     }
 
+    /** Returns whether this member of the patch may leave its key for a stored one. */
+    boolean isMovable() {
+        return stored == null && !inArray;
+    }
+
     boolean isObject() {
         return value.isObject();
     }
@@ -58,13 +63,14 @@ final class MergedMember {
         return value.isArray();
     }
 
-    /** Returns whether the value, or its elements if it is an array, include an object or nothing but nulls. */
-    boolean representsObject() {
-        return streamElements().anyMatch(Member::isObject) || streamElements().allMatch(Member::isNull);
+    /** Requires {@link #isInSource}. */
+    Member getStoredValue() {
+        return Objects.requireNonNull(stored);
     }
 
-    private Stream<Member> streamElements() {
-        return isArray() ? listChildren().stream().flatMap(MergedMember::streamElements) : Stream.of(value);
+    /** Requires {@link #isInPatch}. */
+    Member getPatchValue() {
+        return Objects.requireNonNull(patched);
     }
 
     /** Returns the members of an object, the elements of an array, or nothing for a scalar. */

@@ -7,7 +7,7 @@ import java.util.Map;
 import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
- * Merges a partial document into a source: objects merge recursively, the value of a mapped field and any value but an object
+ * Merges a partial document into a source: objects merge recursively, a complete geo point and any value but an object
  * replace the old one, and new fields go last. It copies bytes, so every value keeps its notation. It matches literal keys, and
  * leaves the other spellings of a path to {@link DottedPathResolver}.
  */
@@ -67,12 +67,15 @@ final class SourceMerger {
     }
 
     private void mergeValue(Member member, Member replacement, MappedPath parentPath) {
-        if (member.isObject() && replacement.isObject()) {
+        if (replacement.isObject()) {
             MappedPath path = parentPath.resolveChild(member.name());
-            if (path.getKind() != MappedPath.Kind.FIELD) {
-                nested = true;
-                mergeObject(member.json(), member.valueStart(), replacement.json(), replacement.valueStart(), path);
-                return;
+            if (!GeoPointPatch.isCompletePoint(path, replacement)) {
+                GeoPointPatch.checkPartialPoint(path, member, replacement);
+                if (member.isObject()) {
+                    nested = true;
+                    mergeObject(member.json(), member.valueStart(), replacement.json(), replacement.valueStart(), path);
+                    return;
+                }
             }
         }
         changed = changed || !haveEqualValues(member, replacement);

@@ -12,9 +12,15 @@ import dev.tidemark.protocol.home.WriteResult.Outcome;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartialUpdateTest {
     private static final String MAPPINGS = "{'mappings':{'_source':{'excludes':['sale.buyer']},'properties':{"
+            + "'shop.point':{'type':'geo_point','ignore_malformed':true},"
+            + "'price':{'type':'long','ignore_malformed':true},"
+            + "'raw':{'enabled':false,'properties':{'point':{'type':'geo_point'}}},"
             + "'sale.state':{'type':'keyword'},'point':{'type':'geo_point'}%s}}}";
 
     private final SimulatedHome home = new SimulatedHome(1, Map.of());
@@ -46,8 +52,6 @@ class PartialUpdateTest {
     void replacesAGeoPointWhole() {
         home.write(createIndexWrite("a", "{'point':{'lat':10,'lon':20}}"));
 
-        assertThat(updateDocument("{'point':{'lat':11}}")).isEqualTo(Outcome.FAILED);
-        assertThat(updateDocument("{'point.lat':11}")).isEqualTo(Outcome.FAILED);
         assertThat(updateDocument("{'point':{'type':'Point','coordinates':[1,2]}}"))
                 .isEqualTo(Outcome.UPDATED);
         assertThat(getLastSource()).isEqualTo("{'point':{'type':'Point','coordinates':[1,2]}}");
@@ -63,6 +67,54 @@ class PartialUpdateTest {
 
         assertThat(updateDocument("{'pickup':{'geohash':'u'}}")).isEqualTo(Outcome.UPDATED);
         assertThat(getLastSource()).isEqualTo("{'pickup':{'geohash':'u'}}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'point':{'lat':1,'lon':2}}                    | {'point':{'lat':3}}             | {'point':{'lat':3,'lon':2}}
+            {'point':{'lat':1,'lon':2}}                    | {'point.lon':3}                 | {'point':{'lat':1,'lon':3}}
+            {'point':{'type':'Point','coordinates':[1,2]}} | {'point':{'coordinates':[3,4]}} | {'point':{'type':'Point','coordinates':[3,4]}}
+            {'shop.point':{'lat':1,'lon':2}}               | {'shop.point':{'lat':3}}        | {'shop.point':{'lat':3,'lon':2}}
+            {'shop.point':{'lat':1,'lon':2}}               | {'shop':{'point':{'lat':3}}}    | {'shop.point':{'lat':3,'lon':2}}
+            {'shop':{'point':{'lat':1,'lon':2}}}           | {'shop.point':{'lat':3}}        | {'shop':{'point':{'lat':3,'lon':2}}}
+            {'shop.point':{'lat':1,'lon':2}}               | {'shop.point':{},'views':1}     | {'shop.point':{'lat':1,'lon':2},'views':1}
+            {'shop.point':{'lat':1}}                       | {'shop.point':{'lon':2}}        | {'shop.point':{'lat':1,'lon':2}}
+            {'shop.point':null}                            | {'shop.point':{'lon':2}}        | {'shop.point':{'lon':2}}
+            {'price':{'amount':1,'unit':'EUR'}}            | {'price':{'amount':2}}          | {'price':{'amount':2,'unit':'EUR'}}
+            {'raw':{'point':{'geohash':'u','floor':1}}}    | {'raw.point':{'geohash':'v'}}   | {'raw':{'point':{'geohash':'v','floor':1}}}
+            """)
+    void keepsTheMembersOfAFieldThatThePatchOmits(String source, String patch, String expected) {
+        home.write(createIndexWrite("a", source));
+
+        assertThat(updateDocument(patch)).isEqualTo(Outcome.UPDATED);
+        assertThat(getLastSource()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'1,2'",
+                "[1,2]",
+                "[{'lat':1,'lon':2}]",
+                "{'geohash':'u'}",
+                "{'type':'Point','coordinates':[1,2]}"
+            })
+    void refusesAPartOfAnotherNotationDespiteIgnoreMalformed(String storedPoint) {
+        home.write(createIndexWrite("a", "{'shop.point':" + storedPoint + "}"));
+
+        assertThat(updateDocument("{'shop.point':{'lat':3}}")).isEqualTo(Outcome.FAILED);
+        assertThat(updateDocument("{'shop':{'point':{'lat':3}}}")).isEqualTo(Outcome.FAILED);
+        assertThat(updateDocument("{'shop.point.lat':3}")).isEqualTo(Outcome.FAILED);
+        assertThat(updateDocument("{'shop.point':{'lat':999,'lon':2}}")).isEqualTo(Outcome.UPDATED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"null", "[]", "[{'count':1}]"})
+    void keepsALongerKeyBesideAnUnmappedPath(String value) {
+        home.write(createIndexWrite("a", "{'sizes':{'9':1,'9.5':2}}"));
+
+        assertThat(updateDocument("{'sizes':{'9':" + value + "}}")).isEqualTo(Outcome.UPDATED);
+        assertThat(getLastSource()).isEqualTo("{'sizes':{'9':" + value + ",'9.5':2}}");
     }
 
     private Outcome updateDocument(String patch) {

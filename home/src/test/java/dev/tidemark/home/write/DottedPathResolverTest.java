@@ -49,7 +49,9 @@ class DottedPathResolverTest {
             # Nulls and arrays
             {"a":{"s":1}}                  | {"a.s":null}            | {"a":{"s":null}}               | true
             {"a.s":1,"a.t":1,"ab":1}       | {"a":null}              | {"ab":1,"a":null}              | true
-            {"u.s":1}                      | {"u":[{"t":2}]}         | {"u":[{"t":2}]}                | true
+            {"u.s":1}                      | {"u":[{"t":2}]}         | {"u.s":1,"u":[{"t":2}]}        | true
+            {"u.s":1}                      | {"u":[{"s":2},{"s":3}]} | {"u":[{"s":2},{"s":3}]}        | true
+            {"a.s":1}                      | {"a":[{"t":2}]}         | {"a":[{"t":2}]}                | true
             {"a":[{"s":1,"t":1},{"s":1}]}  | {"a.s":2}               | {"a":[{"t":1},{}],"a.s":2}     | true
             {"a.b":[{"s":1,"t":1}]}        | {"a":{"b":{"s":2}}}     | {"a":{"b":{"s":2}}}            | true
             # A disabled object
@@ -120,7 +122,7 @@ class DottedPathResolverTest {
     /** A member with its full path. */
     private record Entry(String path, JsonNode value) {
         boolean isMergedObject() {
-            return value.isObject() && !FIELD_PATHS.contains(path);
+            return value.isObject() && !(FIELD_PATHS.contains(path) && value.has("geohash"));
         }
 
         /** The reference rule. This entry is in the patch. */
@@ -128,15 +130,8 @@ class DottedPathResolverTest {
             if (isMergedObject()) {
                 return stored.path.equals(path) && !stored.value.isObject();
             }
-            return stored.path.equals(path)
-                    || (stored.path.startsWith(path + ".")
-                            && (MAPPED_PATHS.contains(path) || !hasScalarAndNoObject(value)));
+            return stored.path.equals(path) || (stored.path.startsWith(path + ".") && MAPPED_PATHS.contains(path));
         }
-    }
-
-    /** All generated scalars are numbers. */
-    private static boolean hasScalarAndNoObject(JsonNode value) {
-        return value.toString().matches("[^{]*[0-9][^{]*");
     }
 
     /** Returns the entries of {@code document} that none of {@code patchEntries} replaces. */
@@ -189,10 +184,11 @@ class DottedPathResolverTest {
 
     private static JsonNode generateValue(Random random, String prefix, int depth) {
         ArrayNode array = Json.MAPPER.createArrayNode();
-        return switch (random.nextInt(depth <= 0 ? 3 : 9)) {
+        return switch (random.nextInt(depth <= 0 ? 3 : 10)) {
             case 0, 1 -> array.numberNode(random.nextInt(4));
             case 2 -> array.nullNode();
             case 3 -> array.add(generateValue(random, prefix, depth - 1)).add(generateValue(random, prefix, depth));
+            case 4 -> generateObject(random, prefix, depth).put("geohash", random.nextInt(4));
             default -> generateObject(random, prefix, depth);
         };
     }
