@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,6 +33,23 @@ public final class LocalCommand implements OptionalCommand {
         LocalCluster attachCluster() {
             return LocalCluster.attach(path);
         }
+    }
+
+    /** The options of {@code slow}, of which exactly one is set. */
+    static final class ResourceLimit {
+        @Option(
+                names = "--cpu",
+                paramLabel = "RATIO",
+                description = "The share of the time in which it runs, such as 0.33.")
+        @Nullable
+        String cpuRatio;
+
+        @Option(
+                names = "--disk",
+                paramLabel = "RATE",
+                description = "The bytes that its disk writes per second, such as 10mb.")
+        @Nullable
+        String diskRate;
     }
 
     @Spec
@@ -159,7 +178,20 @@ public final class LocalCommand implements OptionalCommand {
         directory.attachCluster().pauseNode(node);
     }
 
-    @Command(name = "resume", description = "Resumes a paused node.")
+    @Command(name = "slow", description = "Slows a node's CPU or disk, until 'resume'.")
+    void slowNode(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "NODE") String node,
+            @ArgGroup(multiplicity = "1") ResourceLimit limit) {
+        if (limit.cpuRatio != null) {
+            directory.attachCluster().limitCpu(node, Units.parseRatio(limit.cpuRatio));
+        }
+        if (limit.diskRate != null) {
+            directory.attachCluster().limitDisk(node, Units.parseBytes(limit.diskRate));
+        }
+    }
+
+    @Command(name = "resume", description = "Ends 'pause' and 'slow' for a node.")
     void resumeNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String node) {
         directory.attachCluster().resumeNode(node);
     }

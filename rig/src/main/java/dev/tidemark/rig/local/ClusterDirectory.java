@@ -86,6 +86,11 @@ record ClusterDirectory(Path root) {
         return root.resolve("logs").resolve(processName + ".log");
     }
 
+    /** Returns a file of {@link CpuThrottle} or {@link DiskThrottle}. */
+    Path getThrottleFile(String name) {
+        return root.resolve("throttle").resolve(name);
+    }
+
     Optional<State> findState() {
         Path file = root.resolve(STATE_FILE);
         if (!Files.exists(file)) {

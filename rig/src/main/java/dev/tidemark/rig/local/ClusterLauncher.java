@@ -111,6 +111,7 @@ final class ClusterLauncher {
     }
 
     private static void launchNodes(ClusterDirectory directory, LocalClusterSpec spec, Topology topology) {
+        new DiskThrottle(directory).compileLibrary();
         List<String> sharedNodes = new ArrayList<>();
         for (NodeSpec node : topology.nodes()) {
             if (spec.sharesProcess() && !node.region().equals(spec.listRegions().getLast())) {
@@ -133,7 +134,7 @@ final class ClusterLauncher {
                 directory.getConfigFile().toString()));
         sharedNodes.forEach(name ->
                 arguments.addAll(List.of(name, directory.getDataDirectory(name).toString())));
-        launchProcess(directory, SHARED_PROCESS_NAME, arguments);
+        launchProcess(directory, SHARED_PROCESS_NAME, arguments, Map.of());
     }
 
     static ClusterProcess launchNode(ClusterDirectory directory, String name) {
@@ -152,7 +153,7 @@ final class ClusterLauncher {
         arguments.addAll(List.of(NODE_MAIN_CLASS, "node", "--name", name));
         arguments.addAll(List.of("--config", directory.getConfigFile().toString()));
         arguments.addAll(List.of("--data-dir", directory.getDataDirectory(name).toString()));
-        return launchProcess(directory, name, arguments);
+        return launchProcess(directory, name, arguments, new DiskThrottle(directory).prepareEnvironment(name));
     }
 
     /** The process has ended on return if it could not bind its ports, as when another cluster took them first. */
@@ -166,17 +167,18 @@ final class ClusterLauncher {
         }
         File readyFile = WanProcess.getReadyFile(directory).toFile();
         readyFile.delete();
-        ClusterProcess emulator = launchProcess(directory, WanProcess.NAME, arguments);
+        ClusterProcess emulator = launchProcess(directory, WanProcess.NAME, arguments, Map.of());
         if (!ClusterProcess.waitUntil(EMULATOR_START_TIMEOUT, () -> readyFile.delete() || !emulator.isRunning())) {
             throw new IllegalStateException("the WAN emulator did not start. " + emulator.describeLog());
         }
         return emulator;
     }
 
-    private static ClusterProcess launchProcess(ClusterDirectory directory, String name, List<String> javaArguments) {
+    private static ClusterProcess launchProcess(
+            ClusterDirectory directory, String name, List<String> javaArguments, Map<String, String> environment) {
         State state = directory.readState();
-        ClusterProcess process =
-                ClusterProcess.startProcess(state.clusterId(), name, javaArguments, directory.getLogFile(name));
+        ClusterProcess process = ClusterProcess.startProcess(
+                state.clusterId(), name, javaArguments, environment, directory.getLogFile(name));
         try {
             directory.writeState(state.withPid(name, process.pid()));
         } catch (RuntimeException e) {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -29,7 +30,8 @@ record ClusterProcess(String clusterId, String name, long pid, Path logFile) {
     private static final int LOG_TAIL_BYTES = 4096;
 
     /** Starts a JVM with this one's class path, in a session of its own, with its output appended to the log. */
-    static ClusterProcess startProcess(String clusterId, String name, List<String> javaArguments, Path logFile) {
+    static ClusterProcess startProcess(
+            String clusterId, String name, List<String> javaArguments, Map<String, String> environment, Path logFile) {
         String javaCommand =
                 Path.of(System.getProperty("java.home"), "bin", "java").toString();
         List<String> command = new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
@@ -40,6 +42,7 @@ record ClusterProcess(String clusterId, String name, long pid, Path logFile) {
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        builder.environment().putAll(environment);
         // The environment keeps the command line short enough for ProcessHandle to return it whole.
         builder.environment().put("CLASSPATH", getAbsoluteClassPath());
         try {

@@ -232,8 +232,27 @@ public final class LocalCluster implements AutoCloseable {
         signalNode(node, "STOP");
     }
 
+    /** Ends a pause, {@link #limitCpu} and {@link #limitDisk}. */
     public void resumeNode(String node) {
         signalNode(node, "CONT");
+        new DiskThrottle(directory).setRate(getProcess(node), 0);
+    }
+
+    /** Lets {@code node} run for {@code cpuRatio} of the time, until it is resumed, paused or restarted. */
+    public void limitCpu(String node, double cpuRatio) {
+        if (!(cpuRatio > 0 && cpuRatio < 1)) {
+            throw new IllegalArgumentException("expected a CPU ratio above 0 and below 1, got [" + cpuRatio + "]");
+        }
+        ClusterProcess process = getRunningProcess(node);
+        directory.runLocked(() -> new CpuThrottle(directory, process).startThrottling(cpuRatio));
+    }
+
+    /** Limits the rate at which the disk of {@code node} writes, until the node is resumed or restarted. */
+    public void limitDisk(String node, long bytesPerSecond) {
+        if (bytesPerSecond <= 0) {
+            throw new IllegalArgumentException("expected a disk rate above 0, got [" + bytesPerSecond + "]");
+        }
+        new DiskThrottle(directory).setRate(getRunningProcess(node), bytesPerSecond);
     }
 
     /** Starts a node that is not running, on an empty disk if {@code wipe}, and returns once it listens. */
@@ -352,9 +371,15 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void signalNode(String node, String signal) {
+        ClusterProcess process = getRunningProcess(node);
+        directory.runLocked(new CpuThrottle(directory, process)::stopThrottling);
+        process.sendSignal(signal);
+    }
+
+    private ClusterProcess getRunningProcess(String node) {
         ClusterProcess process = getProcess(node);
         process.requireRunning();
-        process.sendSignal(signal);
+        return process;
     }
 
     private void sendCommand(WanCommand command) {
