@@ -19,6 +19,10 @@ record BenchContext(
         return new ListingIndex(options.indexName);
     }
 
+    ListingIndex getBatchIndex() {
+        return new ListingIndex(options.indexName + "-batch");
+    }
+
     RestTarget openRegion(String region) {
         return client.openTarget(targets.getGateways(region));
     }

@@ -101,6 +101,26 @@ public final class BenchOptions {
     int searchRate = 300;
 
     @Option(
+            names = "--batch-writers",
+            paramLabel = "N",
+            description =
+                    "Unthrottled bulk writers of process 0, into the temporary index NAME-batch. Default: ${DEFAULT-VALUE}.")
+    int batchWriterCount;
+
+    @Option(
+            names = "--batch-size",
+            paramLabel = "N",
+            description = "Listings in each of their bulks. Default: ${DEFAULT-VALUE}.")
+    int batchBulkSize = 200;
+
+    @Option(
+            names = "--batch-at",
+            paramLabel = "TIME",
+            description = "Starts them this long into the measured run. Default: halfway through the warm-up.")
+    @Nullable
+    Duration batchAt;
+
+    @Option(
             names = "--workload",
             paramLabel = "standard|marketplace",
             description = "The search mix. Default: standard.")
@@ -267,6 +287,13 @@ public final class BenchOptions {
         checkOption(
                 workload == Workload.STANDARD || rebuildAt == null || rebuildMappingsFile != null,
                 "--workload marketplace with --rebuild-at needs --rebuild-mappings, because stemmed descriptions match other queries");
+        checkOption(
+                batchWriterCount >= 0 && batchWriterCount <= 1_000,
+                "--batch-writers must be between 0 and 1000, got " + batchWriterCount);
+        checkOption(
+                batchBulkSize >= 1 && batchBulkSize <= 100_000,
+                "--batch-size must be between 1 and 100000, got " + batchBulkSize);
+        checkOption(batchAt == null || batchAt.compareTo(duration) < 0, "--batch-at must be less than --duration");
         checkOption(!skipProbes || outageAt == null, "--skip-probes excludes --outage-at");
         SearchPhase.parsePhases(this);
     }

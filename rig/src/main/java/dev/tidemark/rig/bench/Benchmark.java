@@ -2,6 +2,7 @@ package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.bench.Checks.Check;
 import dev.tidemark.rig.workload.ListingGenerator;
+import dev.tidemark.rig.workload.ListingIndex;
 import dev.tidemark.rig.workload.ListingLoader;
 import dev.tidemark.rig.workload.Partition;
 import dev.tidemark.rig.workload.SearchGenerator;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,7 +73,7 @@ public final class Benchmark {
     private Report runPhases() throws IOException, InterruptedException {
         RunEvents events = new RunEvents(context);
         if (options.processIndex == 0 && !options.skipLoad) {
-            createIndex();
+            createIndex(context.getIndex(), "--skip-load, --replace-index");
         }
         context.group().awaitBarrier();
         long loadStartNanos = System.nanoTime();
@@ -91,6 +93,12 @@ public final class Benchmark {
                                 WRITE_STREAM,
                                 state.partition().index()));
         SearchGenerator queries = new SearchGenerator(context.listings());
+        List<RunEvents.Event> runEvents = new ArrayList<>(events.getEvents());
+        boolean runsBatchJob = options.processIndex == 0 && options.batchWriterCount > 0;
+        if (runsBatchJob) {
+            createIndex(context.getBatchIndex(), "--replace-index");
+            runEvents.add(new BatchJob(context)::runWriters);
+        }
         RunClock clock = RunClock.agreeOnStart(context.group(), options);
         Recorder recorder =
                 new Recorder(clock, new Measurements(), checks, options.allowFailures || !options.kills.isEmpty());
@@ -100,13 +108,16 @@ public final class Benchmark {
         TrafficRun.Outcome outcome;
         UnknownWrites unknownWrites;
         try (var _ = new ExitDeferral()) {
-            outcome = runTraffic(recorder, writeLoad, queries, events);
+            outcome = runTraffic(recorder, writeLoad, queries, runEvents);
             unknownWrites = writeLoad == null ? null : resolveFinalState(writeLoad.getHistory());
         }
         compareFinalState(
                 unknownWrites == null ? new PartitionState[0] : new PartitionState[] {unknownWrites.getState()});
         if (unknownWrites != null && !unknownWrites.isEmpty() && checks.getViolationCount() > 0) {
             logLateWrites(unknownWrites);
+        }
+        if (runsBatchJob) {
+            deleteAndPurgeIndex(context.openHome(), context.getBatchIndex().getPath(""));
         }
 
         Measurements allMeasurements = new Measurements();
@@ -134,10 +145,10 @@ public final class Benchmark {
 
     /** Saves the state also if the run ends early, since the next run would otherwise have to load the index again. */
     private TrafficRun.Outcome runTraffic(
-            Recorder recorder, @Nullable WriteLoad writeLoad, SearchGenerator queries, RunEvents events)
+            Recorder recorder, @Nullable WriteLoad writeLoad, SearchGenerator queries, List<RunEvents.Event> events)
             throws IOException, InterruptedException {
         try {
-            return new TrafficRun(context, recorder, writeLoad).run(queries, events.getEvents());
+            return new TrafficRun(context, recorder, writeLoad).run(queries, events);
         } catch (IOException | InterruptedException e) {
             if (writeLoad != null && options.stateFile != null) {
                 Thread.interrupted();
@@ -165,19 +176,18 @@ public final class Benchmark {
         return state;
     }
 
-    private void createIndex() throws IOException {
+    private void createIndex(ListingIndex index, String suggestedFlags) throws IOException {
         RestTarget home = context.openHome();
-        String path = context.getIndex().getPath("");
+        String path = index.getPath("");
         RestResponse existing = home.executeWithRetries(RestRequest.create("GET", path), options.settleTimeout);
         if (existing.status() != 404) {
             existing.requireJson();
             BenchOptions.checkOption(
                     options.replaceIndex,
-                    "index [" + options.indexName + "] exists; pass --skip-load, --replace-index or another --index");
+                    "index [" + index.name() + "] exists; pass " + suggestedFlags + " or another --index");
             deleteAndPurgeIndex(home, path);
         }
-        home.execute(context.getIndex()
-                        .createIndexRequest(options.shardCount, options.replicaCount, options.indexSettings))
+        home.execute(index.createIndexRequest(options.shardCount, options.replicaCount, options.indexSettings))
                 .requireJson();
     }
 

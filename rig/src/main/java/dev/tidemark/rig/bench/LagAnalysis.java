@@ -2,6 +2,7 @@ package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.bench.Checks.Check;
 import dev.tidemark.rig.bench.LagProbe.Observation;
+import dev.tidemark.rig.workload.Write;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,7 @@ final class LagAnalysis {
     private void recordLags(LagProbe.Log log, long exemptFromTime, long exemptToTime) {
         FirstSeenTimes watermarkTimes = log.getWatermarkTimes();
         String lagSeries = Series.LAG + log.region();
+        String deleteLagSeries = Series.DELETE_LAG + log.region();
         String outageLagSeries = Series.OUTAGE_LAG + log.region();
         long measuredStartTime = recorder.clock().toRunTime(Duration.ZERO);
         for (int index = 0; index < history.getWriteCount(); index++) {
@@ -84,6 +86,9 @@ final class LagAnalysis {
             long lagNanos = seenTime - scheduledTime;
             boolean exempt = scheduledTime >= exemptFromTime && scheduledTime < exemptToTime;
             recorder.measurements().recordNanos(exempt ? outageLagSeries : lagSeries, scheduledTime, lagNanos, 1);
+            if (!exempt && history.getKind(index) == Write.Kind.DELETE) {
+                recorder.measurements().recordNanos(deleteLagSeries, scheduledTime, lagNanos, 1);
+            }
             if (!exempt && scheduledTime >= measuredStartTime) {
                 recorder.checks()
                         .recordCheck(

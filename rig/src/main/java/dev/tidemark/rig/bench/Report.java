@@ -55,7 +55,8 @@ final class Report {
     void addTraffic(Measurements measurements) {
         Histogram writes = measurements.sumSeries(Series.WRITE, measured);
         Histogram searches = measurements.sumPrefix(Series.SEARCH, measured);
-        addLagRows("/lag", "lag ", measurements, measured);
+        addLagRows("/lag", "lag ", Series.LAG, measurements, measured);
+        addLagRows("/delete_lag", "delete lag ", Series.DELETE_LAG, measurements, measured);
         for (String region : targets.getRegions()) {
             for (String stage : LagStages.NAMES) {
                 addRow(
@@ -66,6 +67,17 @@ final class Report {
             }
         }
         addRow("/writes", "write acknowledgement", writes, measured);
+        if (options.batchWriterCount > 0) {
+            addRow(
+                    "/batch_writes",
+                    "batch write acknowledgement",
+                    measurements.sumSeries(Series.BATCH_WRITE, measured),
+                    measured);
+            long failedCount =
+                    measurements.sumSeries(Series.FAILED_BATCH_WRITE, measured).getTotalCount();
+            json.withObjectProperty("batch_writes").put("failed", failedCount);
+            addNote("refused or failed batch writes: %,d", failedCount);
+        }
         addRow("/searches/all", "search", searches, measured);
         for (String half : List.of("repeated", "unique")) {
             addRow(
@@ -105,12 +117,13 @@ final class Report {
     }
 
     /** "worst" has the highest value of any region in each column. */
-    private void addLagRows(String pointer, String label, Measurements measurements, Window window) {
+    private void addLagRows(
+            String pointer, String label, String seriesPrefix, Measurements measurements, Window window) {
         for (String region : targets.getRegions()) {
             addRow(
                     pointer + "/by_region/" + region,
                     label + region,
-                    measurements.sumSeries(Series.LAG + region, window),
+                    measurements.sumSeries(seriesPrefix + region, window),
                     window);
         }
         for (String key : List.of("p50_ms", "p99_ms", "p999_ms", "max_ms")) {
@@ -240,7 +253,7 @@ final class Report {
             addNote("rebuild: %.1f s%s", seconds, underLoad ? "" : ", of which the end ran without traffic");
             Window before = new Window(measured.fromSecond(), startSecond);
             Window during = new Window(startSecond, Math.min(endSecond, measured.toSecond()));
-            addLagRows("/rebuild/lag", "lag during rebuild ", measurements, during);
+            addLagRows("/rebuild/lag", "lag during rebuild ", Series.LAG, measurements, during);
             addRow(
                     "/rebuild/searches_before",
                     "search before rebuild",

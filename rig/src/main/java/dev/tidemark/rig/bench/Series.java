@@ -14,6 +14,14 @@ final class Series {
     /** Followed by the region. */
     static final String LAG = "lag/";
 
+    /** The part of {@link #LAG} that deletes have, followed by the region. */
+    static final String DELETE_LAG = "delete-lag/";
+
+    /** Acknowledgement latency, once per saved write of the {@link BatchJob}, under the second of the response. */
+    static final String BATCH_WRITE = "batch-write";
+
+    static final String FAILED_BATCH_WRITE = "failed-batch-write";
+
     /** A sample of the writes, followed by {@code region/stage}. */
     static final String LAG_STAGE = "lag-stage/";
 

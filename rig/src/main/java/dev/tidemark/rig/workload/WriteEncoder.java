@@ -18,7 +18,7 @@ public record WriteEncoder(ListingGenerator listings, ListingIndex index, Partit
         };
     }
 
-    RestRequest encodeBulk(List<Write> writes) {
+    public RestRequest encodeBulk(List<Write> writes) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream(writes.size() * 512);
         for (Write write : writes) {
             String action = switch (write.kind()) {
