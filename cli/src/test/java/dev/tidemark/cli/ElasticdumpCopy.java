@@ -53,7 +53,7 @@ final class ElasticdumpCopy {
                 .requireJson();
         assertThatThrownBy(() -> copyDocuments(openSearch, "literals", tidemark, "literals", 0))
                 .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("current version [11] is higher");
+                .hasMessageContaining("current external version [10] is higher or equal to the one provided [10]");
     }
 
     private static void copyIndex(

@@ -92,7 +92,9 @@ class MembershipIT {
         List.of("us-west-1", "us-east-3").forEach(MembershipIT::restartNode);
         if (!PREVIOUS_CLASS_PATH.isEmpty()) {
             awaitClusterVersion(ClusterVersion.V0_3, "us-west-3");
-            assertThat(fetchNodes().at("/us-west-3/build_version").asString()).isEqualTo("0.3");
+            // The remote region still has a gateway of the previous release, which omits the field.
+            JsonNode nodeList = cluster.execute(HOME, "GET", "/_cluster/nodes", "");
+            assertThat(nodeList.at("/nodes/us-west-3/build_version").asString()).isEqualTo("0.3");
         }
         restartNode("us-west-3");
 
