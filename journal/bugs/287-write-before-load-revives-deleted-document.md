@@ -10,6 +10,6 @@
 
 **Tests.** `WriteHoldTest`, `BackupTest.holdsWritesUnlessTheExportsAreSkipped`, `BackupIT.holdsWritesUntilEveryExportIsLoaded`; `StoredClusterIT` for the backups of each release.
 
-**Cost.** Writes are unavailable until the load, which includes the re-seed's backfill. A restore without exports needs one more command or option.
+**Cost.** Writes are unavailable until the load. A restore without exports needs one more command or option.
 
-**Not covered.** A recovery without `restore` begins no hold. Between the re-seed and the load, reads show the backup's documents.
+**Not covered.** A recovery without `restore` begins no hold. For reads between the re-seed and the load, see [350](350-reseed-before-load-revives-deleted-document.md).

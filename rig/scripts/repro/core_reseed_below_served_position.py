@@ -60,7 +60,7 @@ def reproduce() -> list[str]:
 
         violations = []
         for number in (1, 2):
-            response = send_request("POST", f"{url}/_reseed")
+            response = send_request("POST", f"{url}/_reseed?before_load=true")
             log_step(f"re-seed {number}: {response.status} {response.body}")
             if wait_until(lambda: get_read_status() == 200, 25):
                 break

@@ -179,7 +179,7 @@ def run_export(
 
 
 def run_reseed(url: str, check: bool = True, timeout: float = 300) -> subprocess.CompletedProcess:
-    result = run_cli("reseed", "--url", url, "--discard-region-data", check=check, timeout=timeout)
+    result = run_cli("reseed", "--url", url, "--discard-region-data", "--before-load", check=check, timeout=timeout)
     log_step(f"reseed: {describe_result(result)}")
     return result
 

@@ -78,7 +78,7 @@ final class LoadCommand implements Callable<Integer> {
     Path path;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         LiveDisplay display = new LiveDisplay(
                 dryRun ? spec.commandLine().getErr() : spec.commandLine().getOut());
         try (InputFile file = new InputFile(path, inputOptions, display::printMessage);
@@ -210,7 +210,7 @@ final class LoadCommand implements Callable<Integer> {
             RestTarget target,
             LiveDisplay display,
             Consumer<Row.Rejected> rejectionPrinter)
-            throws IOException {
+            throws IOException, InterruptedException {
         Versioning versioning =
                 overwrite ? Versioning.OVERWRITE : reader.hasVersionField() ? Versioning.EXTERNAL : Versioning.INITIAL;
         JsonNode exportHeader = file.findExportHeader().orElse(null);
@@ -236,11 +236,14 @@ final class LoadCommand implements Callable<Integer> {
         } finally {
             display.finishWith(List.of(formatTotals(upload.getTotals(), startNanos)));
         }
-        refreshIndex(target);
-        if (export != null) {
+        if (export == null) {
+            refreshIndex(target);
+        } else {
+            export.refreshIndex();
             export.finishIndex();
             if (upload.getTotals().rejectedCount() == 0) {
-                export.reportCompleteLoad();
+                ReseedCommand.awaitDeferredReseed(
+                        target, export.reportCompleteLoad(), spec.commandLine().getOut());
             }
         }
         return upload.getTotals().rejectedCount();

@@ -26,6 +26,8 @@ final class ReseedCommand implements Callable<Integer> {
     /** Far above the time in which a reachable region starts its backfill. */
     private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final String UNREACHABLE_MESSAGE = "the unreachable regions are re-seeded when they reconnect";
+
     @Spec
     CommandSpec spec;
 
@@ -38,6 +40,12 @@ final class ReseedCommand implements Callable<Integer> {
             description = "Confirms that the regions lose every index and write that home lacks.")
     boolean confirmed;
 
+    @Option(
+            names = "--before-load",
+            description =
+                    "Begins during a write hold. The regions then serve the backup's documents until the exports are loaded.")
+    boolean beforeLoad;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (!confirmed) {
@@ -46,21 +54,33 @@ final class ReseedCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         try (RestClient client = gateway.createClient()) {
             RestTarget target = gateway.openTarget(client);
-            long seqNo = target.execute(RestRequest.create("POST", "/_reseed"))
-                    .requireJson()
-                    .required("seq_no")
-                    .asLong();
-            output.println("re-seeding at seq_no " + seqNo + "; it continues if this command is interrupted");
-            if (awaitRegions(target, seqNo, output)) {
+            JsonNode result = target.execute(
+                            RestRequest.create("POST", beforeLoad ? "/_reseed?before_load=true" : "/_reseed"))
+                    .requireJson();
+            if (result.path("deferred").asBoolean(false)) {
+                output.println(
+                        "home holds writes, so the re-seed begins with the last 'tidemark load', or with 'tidemark resume-writes'");
                 return ExitCode.OK;
             }
-            throw new IllegalStateException("the unreachable regions are re-seeded when they reconnect");
+            if (awaitRegions(target, result.required("seq_no").asLong(), output)) {
+                return ExitCode.OK;
+            }
+            throw new IllegalStateException(UNREACHABLE_MESSAGE);
+        }
+    }
+
+    /** Waits for the re-seed that the end of a write hold has begun at {@code seqNo}, unless that is 0. */
+    static void awaitDeferredReseed(RestTarget target, long seqNo, PrintWriter output)
+            throws IOException, InterruptedException {
+        if (seqNo > 0 && !awaitRegions(target, seqNo, output)) {
+            output.println(UNREACHABLE_MESSAGE);
         }
     }
 
     /** Prints each change of state. Returns false once only unreachable regions have been left for a while. */
     private static boolean awaitRegions(RestTarget target, long seqNo, PrintWriter output)
             throws IOException, InterruptedException {
+        output.println("re-seeding at seq_no " + seqNo + "; it continues if this command is interrupted");
         Map<String, String> pendingStates = new TreeMap<>();
         Map<String, String> printedStates = new TreeMap<>();
         long progressNanos = System.nanoTime();

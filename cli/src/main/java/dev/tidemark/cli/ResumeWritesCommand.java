@@ -2,7 +2,9 @@ package dev.tidemark.cli;
 
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -11,6 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 @Command(name = "resume-writes", description = "Lets a restored home accept writes before every export is loaded.")
 final class ResumeWritesCommand implements Callable<Integer> {
@@ -30,17 +33,20 @@ final class ResumeWritesCommand implements Callable<Integer> {
     boolean confirmed;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (!confirmed) {
             throw new IllegalArgumentException("expected --skip-exports without the value [false]");
         }
         try (RestClient client = gateway.createClient()) {
-            boolean released = gateway.openTarget(client)
-                    .executeWithRetries(RestRequest.create("POST", "/_write_hold/_release"), RETRY_TIMEOUT)
-                    .requireJson()
-                    .required("released")
-                    .asBoolean();
-            spec.commandLine().getOut().println(released ? "home accepts writes again" : "home holds no writes");
+            RestTarget target = gateway.openTarget(client);
+            JsonNode result = target.executeWithRetries(
+                            RestRequest.create("POST", "/_write_hold/_release"), RETRY_TIMEOUT)
+                    .requireJson();
+            PrintWriter output = spec.commandLine().getOut();
+            output.println(
+                    result.required("released").asBoolean() ? "home accepts writes again" : "home holds no writes");
+            ReseedCommand.awaitDeferredReseed(
+                    target, result.path("reseed_seq_no").asLong(0), output);
         }
         return ExitCode.OK;
     }

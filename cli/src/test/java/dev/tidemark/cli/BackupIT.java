@@ -27,6 +27,8 @@ import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Loses home's log in several ways, on one cluster, and follows the documented procedure after each. */
@@ -121,7 +123,6 @@ class BackupIT {
         assertThat(exportIndex(0, backup, "shop")).contains("exported 3 documents and 2 deletes");
         List.of("recreated", "previous", "next", "versioned").forEach(index -> exportIndex(0, backup, index));
         assertThat(exportIndex(0, backup, "lost")).contains("exported 0 documents and 0 deletes");
-        assertThat(loadExport(1, "shop")).contains("after the re-seed");
         cluster.execute(HOME, "PUT", "/exported/_doc/rewritten", "{\"state\":\"newer\"}");
 
         processes.cutRegion(REMOTE);
@@ -145,8 +146,9 @@ class BackupIT {
         assertThat(send(HOME, "GET", "/exported/_doc/kept", "").status()).isEqualTo(200);
     }
 
-    @Test
-    void holdsWritesUntilEveryExportIsLoaded() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsWritesUntilEveryExportIsLoaded(boolean reseedsBeforeLastLoad) throws IOException {
         for (String index : cluster.execute(HOME, "GET", "/_alias", "").propertyNames()) {
             cluster.execute(HOME, "DELETE", "/" + index, "");
         }
@@ -154,13 +156,17 @@ class BackupIT {
         cluster.execute(HOME, "PUT", "/offers/_alias/market", "");
         cluster.execute(HOME, "PUT", "/offers/_doc/sold", "{}");
         String restorePath = createDeletedIndex("revived");
-        Path backup = processes.getDirectory().resolve("held-backup");
+        cluster.createIndex("former", ONE_SHARD);
+        cluster.execute(HOME, "PUT", "/former/_alias/feed", "");
+        Path backup = processes.getDirectory().resolve("held-backup-" + reseedsBeforeLastLoad);
         runCommand(0, "backup", "--url", getUrl(), "--to", backup);
         cluster.execute(HOME, "DELETE", "/offers/_doc/sold", "");
         cluster.execute(HOME, "POST", restorePath, "");
         cluster.execute(HOME, "DELETE", "/revived/_doc/sold", "");
         cluster.execute(HOME, "PUT", "/revived/_doc/added", "{}");
         int lostGeneration = readCurrentView(REMOTE, "revived").generation();
+        renameIndex("former", "renamed");
+        cluster.execute(HOME, "PUT", "/renamed/_alias/feed", "");
         cluster.createIndex("successor", ONE_SHARD);
         cluster.execute(HOME, "DELETE", "/offers/_alias/market", "");
         cluster.execute(HOME, "PUT", "/successor/_alias/market", "");
@@ -172,20 +178,21 @@ class BackupIT {
         checkMismatch(HOME, "offers", lost);
 
         checkWritesHeld();
-        List.of("offers", "successor", "revived").forEach(index -> exportIndex(0, backup, index));
+        for (String index : List.of("offers", "successor", "revived", "renamed")) {
+            Files.deleteIfExists(processes.getDirectory().resolve(index + ".ndjson"));
+            exportIndex(0, backup, index);
+        }
         runCommand(0, "reseed", "--url", getUrl(), "--discard-region-data");
-        processes.awaitGreen(TestCluster.TIMEOUT);
-        assertThat(cluster.execute(REMOTE, "GET", "/_cluster/health", "")
-                        .required("warnings")
-                        .toString())
-                .contains("holds writes");
+        assertThat(readView(REMOTE, "offers").seqNosById()).isEmpty();
 
         assertThat(loadExport(1, "revived")).contains("GET /_deleted_indices");
         cluster.execute(HOME, "POST", restorePath, "");
         loadExport(0, "revived");
-        View revived = readCurrentView(REMOTE, "revived");
-        assertThat(revived.seqNosById()).containsOnlyKeys("kept", "added");
-        assertThat(revived.generation()).isGreaterThan(lostGeneration);
+
+        renameIndex("former", "renamed");
+        assertThat(loadExport(1, "renamed")).contains("had the alias [feed]");
+        cluster.execute(HOME, "PUT", "/renamed/_alias/feed", "");
+        loadExport(0, "renamed");
 
         assertThat(loadExport(0, "offers")).contains("holds writes until the exports of [\"successor\"]");
         Path corruptFile = processes.getDirectory().resolve("corrupt.ndjson");
@@ -199,7 +206,23 @@ class BackupIT {
                         .describe())
                 .contains("429", "cluster_block_exception");
 
-        assertThat(loadExport(0, "successor")).contains("home accepts writes again");
+        assertThat(readView(REMOTE, "offers").seqNosById()).isEmpty();
+        if (reseedsBeforeLastLoad) {
+            runCommand(0, "reseed", "--url", getUrl(), "--discard-region-data", "--before-load");
+            processes.awaitGreen(TestCluster.TIMEOUT);
+            assertThat(cluster.execute(REMOTE, "GET", "/_cluster/health", "")
+                            .required("warnings")
+                            .toString())
+                    .contains("holds writes");
+            checkWritesHeld();
+        }
+
+        String output = loadExport(0, "successor");
+        assertThat(output).contains("home accepts writes again");
+        assertThat(output.contains(REMOTE + ": re-seeded")).as(output).isEqualTo(!reseedsBeforeLastLoad);
+        View revived = readCurrentView(REMOTE, "revived");
+        assertThat(revived.seqNosById()).containsOnlyKeys("kept", "added");
+        assertThat(revived.generation()).isGreaterThan(lostGeneration);
         assertThat(readCurrentView(REMOTE, "offers").seqNosById()).isEmpty();
         assertThat(cluster.execute(REMOTE, "PUT", "/market/_doc/new", "{}").has("_seq_no"))
                 .isTrue();
@@ -212,6 +235,15 @@ class BackupIT {
         for (String id : List.of("kept", "sold")) {
             cluster.execute(HOME, "PUT", "/" + index + "/_doc/" + id, "{}");
         }
+        return deleteIndex(index);
+    }
+
+    private static void renameIndex(String index, String newName) throws IOException {
+        cluster.execute(HOME, "POST", deleteIndex(index), "{\"index\": \"" + newName + "\"}");
+    }
+
+    /** Returns the path that restores the index. */
+    private static String deleteIndex(String index) throws IOException {
         cluster.execute(HOME, "DELETE", "/" + index, "");
         return "/_deleted_indices/"
                 + cluster.execute(HOME, "GET", "/_deleted_indices", "")

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backupSeqNo the position after which home has lost writes
  * @param pendingIndexNames the indexes that a loaded export's region had, and whose own export is not loaded. Empty until the first load.
+ * @param reseedDeferred whether the record that ends the hold also re-seeds the regions
  */
-public record WriteHold(long backupSeqNo, List<String> loadedIndexNames, List<String> pendingIndexNames) {
+public record WriteHold(
+        long backupSeqNo, List<String> loadedIndexNames, List<String> pendingIndexNames, boolean reseedDeferred) {
     public static final String DESCRIPTION =
             "home was restored from a backup and holds writes; run 'tidemark load' for the export of"
                     + " each index, or 'tidemark resume-writes' to continue without the exports";
@@ -21,7 +23,11 @@ public record WriteHold(long backupSeqNo, List<String> loadedIndexNames, List<St
     /** Returns the hold for a restore of {@code saved}. A backup from within a hold also lacks the writes that this earlier hold awaited. */
     public static WriteHold createForBackup(Catalog saved, long backupSeqNo) {
         WriteHold earlier = saved.writeHold();
-        return new WriteHold(earlier == null ? backupSeqNo : earlier.backupSeqNo(), List.of(), List.of());
+        return new WriteHold(earlier == null ? backupSeqNo : earlier.backupSeqNo(), List.of(), List.of(), false);
+    }
+
+    public WriteHold withReseedDeferred(boolean deferred) {
+        return new WriteHold(backupSeqNo, loadedIndexNames, pendingIndexNames, deferred);
     }
 
     /** Status 429: nothing was executed, and the request may be repeated. */
@@ -48,6 +54,6 @@ public record WriteHold(long backupSeqNo, List<String> loadedIndexNames, List<St
                 .distinct()
                 .sorted()
                 .toList();
-        return pending.isEmpty() ? null : new WriteHold(backupSeqNo, loaded, pending);
+        return pending.isEmpty() ? null : new WriteHold(backupSeqNo, loaded, pending, reseedDeferred);
     }
 }

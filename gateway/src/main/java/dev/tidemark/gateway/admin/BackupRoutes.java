@@ -8,11 +8,14 @@ import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.protocol.home.BootstrapRequest;
+import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CheckpointProtocol;
 import dev.tidemark.protocol.home.CheckpointProtocol.CreateLogCheckpoint;
 import dev.tidemark.protocol.home.CheckpointProtocol.Manifest;
 import dev.tidemark.protocol.home.CheckpointProtocol.ReadLogCheckpoint;
 import dev.tidemark.protocol.home.CheckpointProtocol.ReleaseLogCheckpoint;
+import dev.tidemark.protocol.home.DeferReseedRequest;
+import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetReplicationRequest;
 import dev.tidemark.protocol.home.ReseedRequest;
 import dev.tidemark.transport.Address;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -39,7 +43,11 @@ public record BackupRoutes(RoleContext context, HomeCalls home) {
                 Route.of("GET /_backup/{node}/{id}", Access.ADMIN, Set.of("file", "offset"), this::readChunk),
                 Route.of("DELETE /_backup/{node}/{id}", Access.ADMIN, Set.of(), this::releaseCheckpoint),
                 Route.of("POST /_bootstrap", Access.ADMIN, Set.of("first_history"), this::bootstrapHome),
-                Route.of("POST /_reseed", Access.ADMIN, HomeCalls.TIMEOUT_PARAMETERS, this::reseedRegions));
+                Route.of(
+                        "POST /_reseed",
+                        Access.ADMIN,
+                        Route.addParameters(HomeCalls.TIMEOUT_PARAMETERS, "before_load"),
+                        this::reseedRegions));
     }
 
     /** A node that has confirmed its leadership after this request arrived has applied every earlier saved write. */
@@ -93,10 +101,22 @@ public record BackupRoutes(RoleContext context, HomeCalls home) {
                 .thenApply(_ -> RestResponse.ofAcknowledgement());
     }
 
+    /** Sends a {@link DeferReseedRequest} only to a leader that holds writes, because one of release 0.3.0 cannot decode it. */
     private CompletableFuture<RestResponse> reseedRegions(RestRequest request) {
-        return home.callOnce(request, new ReseedRequest())
-                .thenApply(response ->
-                        RestResponse.ofJson(202, Json.MAPPER.createObjectNode().put("seq_no", response.tickSeqNo())));
+        boolean beforeLoad = request.getBoolean("before_load", false);
+        Predicate<CatalogResponse> isDeferred =
+                response -> !beforeLoad && response.catalog().writeHold() != null;
+        return home.callIdempotent(request, new GetCatalogRequest())
+                .thenCompose(current -> home.callOnce(
+                        request, isDeferred.test(current) ? new DeferReseedRequest() : new ReseedRequest()))
+                .thenApply(response -> {
+                    ObjectNode body = Json.MAPPER.createObjectNode();
+                    return RestResponse.ofJson(
+                            202,
+                            isDeferred.test(response)
+                                    ? body.put("deferred", true)
+                                    : body.put("seq_no", response.tickSeqNo()));
+                });
     }
 
     private Address getLogNode(RestRequest request) {

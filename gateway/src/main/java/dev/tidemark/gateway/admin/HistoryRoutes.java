@@ -16,13 +16,13 @@ import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
-import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.protocol.history.PastIndexes;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.RefreshRequest;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
@@ -44,6 +44,7 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
     public List<Route> listRoutes() {
         return List.of(
                 Route.of("GET /_history", Access.ADMIN, HomeCalls.TIMEOUT_PARAMETERS, this::describeHistory),
+                Route.of("GET /_history/home", Access.ADMIN, HomeCalls.TIMEOUT_PARAMETERS, this::describeHomeHistory),
                 Route.of(
                         "GET /_history/changes",
                         Access.ADMIN,
@@ -62,23 +63,34 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
         return waiter.fetchReadPoint()
                 .thenCompose(point -> home.callIdempotent(request, new GetCatalogRequest())
                         .handle((response, failure) -> formatHistory(
-                                point,
+                                point.catalog(),
+                                point.tick().seqNo(),
                                 failure == null ? response.catalog().history().epochs() : null)));
     }
 
-    private RestResponse formatHistory(ReadPoint point, @Nullable List<History.Epoch> homeEpochs) {
-        List<ServedIndex> indexes = describeActiveGenerations(point.catalog());
+    /** Describes the region as it would be with every record of home, whichever history it serves. */
+    private CompletableFuture<RestResponse> describeHomeHistory(RestRequest request) {
+        return home.callIdempotent(request, new RefreshRequest())
+                .thenCompose(position -> home.callIdempotent(request, new GetCatalogRequest())
+                        .thenApply(response -> formatHistory(
+                                response.catalog(),
+                                position.seqNo(),
+                                response.catalog().history().epochs())));
+    }
+
+    private RestResponse formatHistory(Catalog catalog, long seqNo, @Nullable List<History.Epoch> homeEpochs) {
+        List<ServedIndex> indexes = describeActiveGenerations(catalog);
         return RestResponse.ofJson(
                 200,
                 Json.MAPPER.writeValueAsBytes(new RegionHistory(
-                        point.region(),
-                        point.tick().seqNo(),
-                        point.catalog().history().epochs(),
+                        context.node().region(),
+                        seqNo,
+                        catalog.history().epochs(),
                         homeEpochs,
                         listRelays(),
                         listRemoteRelays(),
                         indexes,
-                        point.catalog().indexes().stream()
+                        catalog.indexes().stream()
                                 .collect(Collectors.toMap(IndexMetadata::id, IndexMetadata::changes)))));
     }
 
@@ -111,18 +123,16 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                 .thenApply(page -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(page)));
     }
 
-    /** Reads home's store, which also has the tombstones, at or past this region's read point. */
+    /** Reads home's store, which also has the tombstones, with every write that was saved before the request. */
     private CompletableFuture<RestResponse> scanChanges(RestRequest request) {
         long indexId = request.getParameter("index_id", Long::parseLong, 0L);
         long afterSeqNo = request.getParameter("after", Long::parseLong, 0L);
         HashRange range = new HashRange(
                 Integer.toUnsignedLong(request.getParameter("cursor", Integer::parseUnsignedInt, 0)),
                 HashRange.HASH_COUNT);
-        return waiter.fetchReadPoint()
-                .thenCompose(point -> home.callIdempotent(
-                        request,
-                        new BackfillRequest(
-                                indexId, range, afterSeqNo, point.tick().seqNo(), CHANGE_PAGE_BYTES)))
+        return home.callIdempotent(request, new RefreshRequest())
+                .thenCompose(position -> home.callIdempotent(
+                        request, new BackfillRequest(indexId, range, afterSeqNo, position.seqNo(), CHANGE_PAGE_BYTES)))
                 .thenApply(chunk -> {
                     ObjectNode body = Json.MAPPER.createObjectNode();
                     RecordCodec.decodeRecords(chunk.payload()).stream()

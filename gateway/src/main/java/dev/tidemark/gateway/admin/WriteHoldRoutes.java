@@ -3,6 +3,7 @@ package dev.tidemark.gateway.admin;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -52,21 +53,27 @@ public record WriteHoldRoutes(HomeCalls home) {
     private CompletableFuture<RestResponse> changeHold(RestRequest request, CatalogChange change) {
         return home.callIdempotent(request, new GetCatalogRequest())
                 .thenCompose(current -> current.catalog().writeHold() == null
-                        ? CompletableFuture.completedFuture(formatResponse(false, null))
+                        ? CompletableFuture.completedFuture(formatResponse(current.catalog(), current.catalog()))
                         : home.callOnce(request, change)
-                                .thenApply(changed ->
-                                        formatResponse(true, changed.catalog().writeHold())));
+                                .thenApply(changed -> formatResponse(current.catalog(), changed.catalog())));
     }
 
-    private static RestResponse formatResponse(boolean wasHeld, @Nullable WriteHold hold) {
-        ObjectNode body = Json.MAPPER.createObjectNode().put("released", wasHeld && hold == null);
-        putWriteHold(body, hold);
+    private static RestResponse formatResponse(Catalog previous, Catalog current) {
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("released", previous.writeHold() != null && current.writeHold() == null);
+        if (current.history().reseedSeqNo() > previous.history().reseedSeqNo()) {
+            body.put("reseed_seq_no", current.history().reseedSeqNo());
+        }
+        putWriteHold(body, current.writeHold());
         return RestResponse.ofJson(200, body);
     }
 
     static void putWriteHold(ObjectNode body, @Nullable WriteHold hold) {
         if (hold != null) {
-            ObjectNode target = body.putObject("write_hold").put("reason", WriteHold.DESCRIPTION);
+            ObjectNode target = body.putObject("write_hold")
+                    .put("reason", WriteHold.DESCRIPTION)
+                    .put("reseed_deferred", hold.reseedDeferred());
             hold.loadedIndexNames().forEach(target.putArray("loaded")::add);
             hold.pendingIndexNames().forEach(target.putArray("pending")::add);
         }

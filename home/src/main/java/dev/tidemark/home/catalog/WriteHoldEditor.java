@@ -17,6 +17,11 @@ public record WriteHoldEditor(CatalogEditor editor) {
                 : replaceHold(hold.recordLoad(request.indexName(), request.regionIndexNames(), request.sharedSeqNo()));
     }
 
+    public Catalog setReseedDeferred(boolean deferred) {
+        WriteHold hold = editor.catalog().writeHold();
+        return hold == null ? editor.catalog() : replaceHold(hold.withReseedDeferred(deferred));
+    }
+
     public Catalog releaseHold() {
         return replaceHold(null);
     }

@@ -30,6 +30,7 @@ import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CatalogChangeRequest;
 import dev.tidemark.protocol.home.CommitPosition;
 import dev.tidemark.protocol.home.CreateIndexRequest;
+import dev.tidemark.protocol.home.DeferReseedRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
@@ -192,12 +193,11 @@ final class Leader {
             case UpdateAliasesRequest(var actions) ->
                 completedFuture(editor -> AliasEditor.applyActions(editor.catalog(), editor.seqNo(), actions));
             case ReseedRequest _ ->
-                completedFuture(
-                        editor -> new ReseedPlanner(regions.listRecentStatuses(), epochId, clockSeqNo.getAsLong())
-                                .planCatalog(editor));
-            case RecordLoadedExportRequest request ->
-                completedFuture(editor -> new WriteHoldEditor(editor).recordLoad(request));
-            case ReleaseWriteHoldRequest _ -> completedFuture(editor -> new WriteHoldEditor(editor).releaseHold());
+                completedFuture(editor -> createReseedPlanner().planCatalog(editor));
+            case DeferReseedRequest _ ->
+                completedFuture(editor -> createReseedPlanner().planDeferredCatalog(editor));
+            case RecordLoadedExportRequest request -> changeWriteHold(editor -> editor.recordLoad(request));
+            case ReleaseWriteHoldRequest _ -> changeWriteHold(WriteHoldEditor::releaseHold);
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
             case DrainNodeRequest(String node, boolean draining) ->
@@ -208,6 +208,16 @@ final class Leader {
             case UpdateIndexSettingsRequest(String name, String changesJson) ->
                 changeMembership(editor -> editor.updateIndexSettings(name, changesJson));
         };
+    }
+
+    private ReseedPlanner createReseedPlanner() {
+        return new ReseedPlanner(regions.listRecentStatuses(), epochId, clockSeqNo.getAsLong());
+    }
+
+    private CompletableFuture<Function<CatalogEditor, Catalog>> changeWriteHold(
+            Function<WriteHoldEditor, Catalog> change) {
+        return completedFuture(
+                editor -> createReseedPlanner().addDeferredReseed(editor, change.apply(new WriteHoldEditor(editor))));
     }
 
     private CompletableFuture<Function<CatalogEditor, Catalog>> changeMembership(

@@ -4,9 +4,11 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.WriteHoldEditor;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,6 +23,28 @@ import java.util.stream.Stream;
  */
 record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo) {
     Catalog planCatalog(CatalogEditor editor) {
+        checkMismatch(editor);
+        return createReseededCatalog(editor, new WriteHoldEditor(editor).setReseedDeferred(false));
+    }
+
+    /** Until a write hold ends, home lacks deletes that the regions have applied, so a re-seed would revive their documents. */
+    Catalog planDeferredCatalog(CatalogEditor editor) {
+        if (editor.catalog().writeHold() == null) {
+            return planCatalog(editor);
+        }
+        checkMismatch(editor);
+        return new WriteHoldEditor(editor).setReseedDeferred(true);
+    }
+
+    /** Adds a deferred re-seed to {@code next} if that ends the write hold. It needs no report, which a new leader may lack. */
+    Catalog addDeferredReseed(CatalogEditor editor, Catalog next) {
+        WriteHold hold = editor.catalog().writeHold();
+        return hold != null && hold.reseedDeferred() && next.writeHold() == null
+                ? createReseededCatalog(editor, next)
+                : next;
+    }
+
+    private void checkMismatch(CatalogEditor editor) {
         // A report may predate the latest re-seed, which already covers every relay below it.
         long reseedSeqNo = editor.catalog().history().reseedSeqNo();
         if (statuses.stream()
@@ -29,6 +53,9 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
             throw new ApiException(
                     409, "reseed_conflict_exception", "no reachable region waits with another history than home's");
         }
+    }
+
+    private Catalog createReseededCatalog(CatalogEditor editor, Catalog current) {
         long knownSeqNo = statuses.stream()
                 .mapToLong(status ->
                         Math.max(status.link().receivedSeqNo(), status.point().seqNo()))
@@ -36,7 +63,6 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
         long seqNo = History.computeUnusedSeqNo(knownSeqNo, clockSeqNo);
         int highestGeneration =
                 statuses.stream().flatMap(ReseedPlanner::streamGenerations).reduce(0, Math::max);
-        Catalog current = editor.catalog();
         History history =
                 new History(current.history().appendEpoch(epochId, seqNo).epochs(), seqNo);
         Catalog reseeded =

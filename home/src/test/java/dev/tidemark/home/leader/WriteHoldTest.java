@@ -68,7 +68,7 @@ class WriteHoldTest {
 
     @Test
     void awaitsEveryIndexOfEveryExportedRegionAcrossLeaders() {
-        WriteHold expected = new WriteHold(backupSeqNo, List.of("items"), List.of("second", "third"));
+        WriteHold expected = new WriteHold(backupSeqNo, List.of("items"), List.of("second", "third"), false);
         assertThat(recordLoad("items", "items", "second", "third")).isEqualTo(expected);
         home.changeLeader();
         assertThat(recordLoad("items", "items", "second", "third")).isEqualTo(expected);
@@ -105,7 +105,7 @@ class WriteHoldTest {
         restoreCurrentState();
 
         assertThat(recordLoad("second", "items", "second"))
-                .isEqualTo(new WriteHold(backupSeqNo, List.of("second"), List.of("items")));
+                .isEqualTo(new WriteHold(backupSeqNo, List.of("second"), List.of("items"), false));
     }
 
     private @Nullable WriteHold recordLoad(String indexName, String... regionIndexNames) {

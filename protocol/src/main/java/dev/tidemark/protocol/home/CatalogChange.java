@@ -9,6 +9,7 @@ public sealed interface CatalogChange
         permits CatalogChange.OfIndex,
                 AddNodesRequest,
                 CreateIndexRequest,
+                DeferReseedRequest,
                 DrainNodeRequest,
                 PurgeIndexRequest,
                 RecordLoadedExportRequest,

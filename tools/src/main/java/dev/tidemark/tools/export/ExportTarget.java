@@ -58,13 +58,7 @@ public final class ExportTarget {
             throw new IOException("the file is an export of index [" + exported.name() + "], not of [" + indexName
                     + "]; without its first line, it loads into any index");
         }
-        RegionHistory region = IndexExport.fetchHistory(gateway);
-        if (region.homeEpochs() != null
-                && new History(region.epochs()).findCommonSeqNo(region.watermark(), new History(region.homeEpochs()))
-                        < region.watermark()) {
-            throw new IOException("the region serves another history than home's; load the export after the re-seed");
-        }
-        region = fetchCurrentHistory();
+        RegionHistory region = fetchCurrentHistory();
         homeIndexes = region.indexes();
         sharedSeqNo = new History(header.epochs()).findCommonSeqNo(header.watermark(), new History(region.epochs()));
         if (sharedSeqNo < header.afterSeqNo() && !hasWholeIndex()) {
@@ -74,9 +68,36 @@ public final class ExportTarget {
         }
     }
 
+    /** Returns home's state. A gateway of release 0.3.0 rejects that request, and describes only its region. */
     private RegionHistory fetchCurrentHistory() throws IOException {
+        RestResponse response =
+                gateway.executeWithRetries(RestRequest.create("GET", "/_history/home"), IndexExport.RETRY_TIMEOUT);
+        if (response.status() != 400) {
+            return Json.MAPPER.treeToValue(response.requireJson(), RegionHistory.class);
+        }
+        if (conflictsWithHome(IndexExport.fetchHistory(gateway))) {
+            throw new IOException(
+                    "the region serves another history than home's; load the export through an upgraded gateway, or after the re-seed");
+        }
         sendIdempotent("POST", "/_refresh", "");
         return IndexExport.fetchHistory(gateway);
+    }
+
+    private static boolean conflictsWithHome(RegionHistory region) {
+        return region.homeEpochs() != null
+                && new History(region.epochs()).findCommonSeqNo(region.watermark(), new History(region.homeEpochs()))
+                        < region.watermark();
+    }
+
+    /** Waits until the rows are searchable in the gateway's region, unless only a re-seed can make them so. */
+    public void refreshIndex() throws IOException {
+        String path = getIndexPath() + "/_refresh";
+        RestResponse response = gateway.execute(RestRequest.create("POST", path));
+        if (response.status() == 504 && response.describe().contains("until it is re-seeded")) {
+            log.accept("the rows become searchable in this region with its re-seed");
+        } else if (!response.isSuccessful()) {
+            sendIdempotent("POST", path, "");
+        }
     }
 
     /** Returns the last position that home shares with the export. Any later write at home is newer than every row. */
@@ -230,12 +251,15 @@ public final class ExportTarget {
         }
     }
 
-    /** Tells home that the whole export is loaded. A restored home accepts writes again once that holds for every index of the region. */
-    public void reportCompleteLoad() throws IOException {
+    /**
+     * Tells home that the whole export is loaded. A restored home accepts writes again once that holds for every index of the region.
+     * Returns the position of the deferred re-seed that has begun then, or 0.
+     */
+    public long reportCompleteLoad() throws IOException {
         if (header.regionIndexNames() == null) {
             log.accept(
                     "an export of release 0.3.0 cannot end a write hold; after the last load, run 'tidemark resume-writes'");
-            return;
+            return 0;
         }
         RestResponse response = gateway.executeWithRetries(
                 RestRequest.create(
@@ -252,7 +276,7 @@ public final class ExportTarget {
         if (response.status() == 400 && response.describe().contains("no handler found")) {
             log.accept(
                     "a gateway of release 0.3.0 cannot end a write hold; after the last load, run 'tidemark resume-writes' with the --url of an upgraded gateway");
-            return;
+            return 0;
         }
         JsonNode result = response.requireJson();
         if (result.has("write_hold")) {
@@ -261,6 +285,7 @@ public final class ExportTarget {
         } else if (result.required("released").asBoolean()) {
             log.accept("every export is loaded, so home accepts writes again");
         }
+        return result.path("reseed_seq_no").asLong(0);
     }
 
     private static List<JsonNode> describeLayout(ServedIndex index) {
@@ -298,8 +323,10 @@ public final class ExportTarget {
     private void addAliases(ServedIndex existing) throws IOException {
         ArrayNode actions = Json.MAPPER.createArrayNode();
         Set<ServedIndex> previousHolders = new LinkedHashSet<>();
+        // A restored index has lost its aliases by its deletion, not by a newer choice of an operator.
+        List<String> unchangedAliases = existing.isRestoredAfter(sharedSeqNo) ? List.of() : listBaseAliases();
         for (String alias : exported.aliases()) {
-            if (listBaseAliases().contains(alias) || existing.aliases().contains(alias)) {
+            if (unchangedAliases.contains(alias) || existing.aliases().contains(alias)) {
                 continue;
             }
             ServedIndex holder = homeIndexes.stream()

@@ -188,7 +188,8 @@ class IndexExportTest {
     }
 
     private static ServedIndex createIndex(long id, List<String> aliases) {
-        return new ServedIndex(id, "items", aliases, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode());
+        return new ServedIndex(
+                id, "items", aliases, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode(), 0L);
     }
 
     private List<String> exportLines(ServedIndex headIndex) throws IOException {
