@@ -10,7 +10,7 @@
 
 - A [bootstrap](298-emptied-nodes-start-new-history.md) counts as a possible rollback, so the first write continues at the clock whichever regions are listed. Only `local up` omits that, for the cluster id that it has just generated.
 - If the position of the rollback, or that of a region with another history, is above the clock, the first write skips 10^12 positions from there, as a restore does.
-- The response to a write has the header `X-Tidemark-Min-Watermark: SEQ_NO:EPOCH`. A region meets that value only in a history with that epoch, whatever the clocks show.
+- The response to a write has the header `X-Tidemark-Min-Watermark: SEQ_NO:EPOCH`. A region meets that value only in a history with that write ([370](370-epoch-met-without-write.md)), whatever the clocks show.
 
 **Tests.** `GroupBootstrapTest`, `LostHistoryGuardTest.skipsPastAReportedLostHistoryThatIsAheadOfTheClock`, `ApiContractIT.labelsEveryReadAndRefusesUnmetDemandsWhileCutOff`; the script `operator_min_watermark_met_by_lost_history --clock-set-back --epoch`.
 
@@ -38,5 +38,3 @@ Each way out breaks one of those two premises, or changes the request, which the
 | A lease: R refuses bare numbers some time after its last contact, and home waits that long after a reboot | Exact, but every client that sends its last `_seq_no` gets 412 throughout every ordinary cut, against P4. |
 | Refuse bare numbers always | Breaks every such client, and those that cannot read response headers. |
 | Random positions, with R refusing those that its history has skipped | Only lowers the probability: positions must rise and stay below 2^53. The API also permits any N. |
-
-**Lead.** The header, like `refresh`, takes the epoch of the gateway's latest response. By reading, a response from before the loss that is processed after one from after it would give one write the guarantee of a bare number.

@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.gateway.GatewayRole;
@@ -133,6 +134,9 @@ class WireSchemaTest {
                 // An array-shaped record identifies its components by index.
                 boolean isArray = rawType.isAnnotationPresent(JsonFormat.class);
                 for (int i = 0; i < components.length; i++) {
+                    if (components[i].getAccessor().isAnnotationPresent(JsonIgnore.class)) {
+                        continue;
+                    }
                     schemaLines.add(name + (isArray ? "[" + i + "]" : "") + "." + components[i].getName() + ": "
                             + describeType(components[i].getGenericType()));
                 }

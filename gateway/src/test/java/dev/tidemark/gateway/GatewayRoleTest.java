@@ -315,10 +315,29 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         assertThat(connection
                         .execute(read + "4:ffffffffffffffff&min_watermark=8:7", "")
                         .getText())
-                .contains(new FreshnessDemand(8, List.of(-1L, EPOCH_ID), null, Duration.ZERO).toString());
+                .contains(new FreshnessDemand(
+                                8,
+                                List.of(new History.Position(4, -1), new History.Position(8, EPOCH_ID)),
+                                null,
+                                Duration.ZERO)
+                        .toString());
         for (String value : List.of("4:", ":7", "4:7:7", "-4:7")) {
             assertThat(connection.execute(read + value, "").getText()).as(value).contains("400", "min_watermark");
         }
+    }
+
+    @Test
+    void takesTheEpochOfAMinWatermarkFromTheResponseThatSavedItsWrite() throws Exception {
+        connection.sendRequest("POST /items/_bulk", formatBulk(2_001));
+        homeCalls.take().saveOperations();
+        WriteResult failure = WriteResult.ofFailure(
+                ApiException.illegalArgument("invalid source").toError());
+        homeCalls
+                .take()
+                .response()
+                .complete(new WriteResponse(List.of(failure), new LeaderTimestamp(EPOCH_ID + 1, 0, 0)));
+
+        assertThat(connection.readResponse().headers()).containsEntry("X-Tidemark-Min-Watermark", "2000:7");
     }
 
     @Test

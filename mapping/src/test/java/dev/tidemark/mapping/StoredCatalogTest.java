@@ -3,7 +3,10 @@ package dev.tidemark.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
 import java.io.IOException;
@@ -29,6 +32,15 @@ class StoredCatalogTest {
                 .extracting(generation ->
                         Layouts.updateSettings(generation.layout(), "{}").indexingVersion())
                 .containsExactly(1, 1);
+    }
+
+    @Test
+    void rebuildsAGenerationWithTheCurrentIndexingVersion() {
+        assertThat(file.readValue().orElseThrow().indexes().getFirst().generations())
+                .extracting(generation -> Layouts.parseLayout(
+                                Json.MAPPER.createObjectNode(), generation.layout(), Settings.DEFAULTS)
+                        .indexingVersion())
+                .containsOnly(Layout.CURRENT_INDEXING_VERSION);
     }
 
     @Test

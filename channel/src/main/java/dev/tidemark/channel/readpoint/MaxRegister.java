@@ -22,9 +22,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -70,6 +72,10 @@ final class MaxRegister {
     private final FreshnessTracker freshness;
     private final LaggingReplicaCache laggingReplicas;
     private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
+
+    /** The peers that have answered a merge since this relay became a voter. */
+    private final Set<String> answeredPeers = new HashSet<>();
+
     private final long startNanos;
     private Tick syncedTick = Tick.ZERO;
     private PointEpoch pointEpoch = PointEpoch.NONE;
@@ -200,6 +206,7 @@ final class MaxRegister {
             homeFloorSeqNo = UNKNOWN_SEQ_NO;
             mergedSeqNo = -1;
             merged = false;
+            answeredPeers.clear();
         }
         if (!merged) {
             mergePeers(votingSet, 0, 0);
@@ -251,12 +258,13 @@ final class MaxRegister {
         }
     }
 
-    /** With a drain, the operator abandons the points that only that relay may hold. */
+    /** With the drain of a peer that has not answered, the operator abandons the points that only that peer may hold. */
     private boolean excludesLostPoints(CommitPosition position) {
         return mergedSeqNo >= 0
                 || pointEpoch.raiseTo(readValue()).hasPassedRestores(position.history(), position.seqNo())
                 || getVotingSet().listRelays().stream()
-                        .anyMatch(relay -> context.getTopology().getState(relay) != NodeState.ACTIVE);
+                        .filter(relay -> !relay.equals(localNode) && !answeredPeers.contains(relay))
+                        .allMatch(relay -> context.getTopology().getState(relay) != NodeState.ACTIVE);
     }
 
     private void maybeTakeHomeFloor() {
@@ -416,6 +424,7 @@ final class MaxRegister {
                                 store.raiseState(value.tick(), value.incarnations());
                                 observeVotingSet(value.votingSet());
                                 values.add(value);
+                                answeredPeers.add(peer);
                                 pointEpoch = pointEpoch.raiseTo(value);
                                 peerIncarnations = value.incarnations();
                             }

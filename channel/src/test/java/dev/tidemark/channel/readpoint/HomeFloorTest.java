@@ -2,13 +2,18 @@ package dev.tidemark.channel.readpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.simulator.SimulatedDisk;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HomeFloorTest {
@@ -58,6 +63,30 @@ class HomeFloorTest {
         region.simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(point.state()).isEqualTo(pointHasPassed ? Future.State.SUCCESS : Future.State.FAILED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"relay-1, FAILED", "relay-2, FAILED", "relay-3, SUCCESS"})
+    void takesAFloorBeforeAPointHasPassedARollbackOnlyIfTheDeadRelayIsDrained(
+            String drainedRelay, Future.State expectedState) {
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        Catalog pointCatalog = region.catalog;
+        region.homeHistory = region.homeHistory.appendEpoch(History.createRollbackEpochId(8), 1_000_000);
+        region.catalog = pointCatalog.withHistory(region.homeHistory);
+        region.commitTopology(_ -> new Topology(
+                "us", region.catalog.topology().nodes(), Map.of(drainedRelay, NodeState.DRAINING), Map.of()));
+        region.catalog = pointCatalog;
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.network.getProcess("relay-2").kill();
+        region.network.getProcess("relay-3").kill();
+
+        region.startRelay("relay-2", new SimulatedDisk());
+        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(5));
+        var point = region.startGateway("gateway-1").exchange(Tick.ZERO);
+        region.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(point.state()).isEqualTo(expectedState);
     }
 
     @Test

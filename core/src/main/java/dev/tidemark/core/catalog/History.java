@@ -37,6 +37,11 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
     /** The records of one leader, starting with the catalog record at {@code firstSeqNo}. */
     public record Epoch(long id, long firstSeqNo) {}
 
+    /** The record at {@code seqNo} in the log of the leader of {@code epochId}. It may precede that epoch. */
+    public record Position(long seqNo, long epochId) {
+        public static final Position NONE = new Position(0, 0);
+    }
+
     /**
      * Returns whether this history, known through {@code seqNo}, contradicts {@code other}, known through {@code
      * otherSeqNo}. A history that is a prefix of the other does not, nor does one that a re-seed in {@code other}
@@ -114,6 +119,18 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
 
     public boolean containsEpoch(long id) {
         return epochs.stream().anyMatch(epoch -> epoch.id() == id);
+    }
+
+    /** Returns whether this history has {@code position} at or before {@code knownSeqNo}. A restore keeps an epoch without its last records. */
+    public boolean containsPosition(Position position, long knownSeqNo) {
+        long lastSeqNo = knownSeqNo;
+        for (Epoch epoch : epochs.reversed()) {
+            if (epoch.id() == position.epochId()) {
+                return Math.max(position.seqNo(), epoch.firstSeqNo()) <= lastSeqNo;
+            }
+            lastSeqNo = Math.min(lastSeqNo, epoch.firstSeqNo() - 1);
+        }
+        return false;
     }
 
     /** Returns the id of the epoch that contains {@code seqNo}, or 0 if it precedes all epochs. */

@@ -8,24 +8,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The freshness that a read demands.
  *
- * @param epochIds the epochs that the history of the read point must contain
+ * @param positions the records that the history of the read point must contain
  * @param timeout how long the region may wait to meet the demand
  */
 public record FreshnessDemand(
-        long minWatermark, List<Long> epochIds, @Nullable Duration maxLag, Duration timeout) {
+        long minWatermark,
+        List<History.Position> positions,
+        @Nullable Duration maxLag,
+        Duration timeout) {
     public static final FreshnessDemand NONE = new FreshnessDemand(0, null, Duration.ZERO);
 
     public FreshnessDemand(long minWatermark, @Nullable Duration maxLag, Duration timeout) {
         this(minWatermark, List.of(), maxLag, timeout);
     }
 
-    /** Returns whether {@code history} has entered each of {@link #epochIds} at {@code watermark}. */
+    /** Returns whether {@code history} contains each of {@link #positions} at {@code watermark}. */
     public boolean acceptsHistory(History history, long watermark) {
-        return epochIds.isEmpty()
-                || history.epochs().stream()
-                        .filter(epoch -> epoch.firstSeqNo() <= watermark)
-                        .map(History.Epoch::id)
-                        .toList()
-                        .containsAll(epochIds);
+        return positions.isEmpty()
+                || positions.stream().allMatch(position -> history.containsPosition(position, watermark));
     }
 }

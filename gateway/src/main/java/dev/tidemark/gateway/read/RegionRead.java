@@ -168,7 +168,7 @@ final class RegionRead<T> {
             return "its watermark is " + point.tick().seqNo() + ", below min_watermark " + demand.minWatermark();
         }
         if (!demand.acceptsHistory(point.catalog().history(), point.tick().seqNo())) {
-            return "its history lacks the epoch of min_watermark " + demand.minWatermark();
+            return "its history lacks the write of min_watermark " + demand.minWatermark();
         }
         Long lagMs = point.lagMs();
         Duration maxLag = demand.maxLag();

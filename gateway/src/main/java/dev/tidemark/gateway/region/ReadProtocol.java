@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.region;
 
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Units;
@@ -36,16 +37,16 @@ public final class ReadProtocol {
                 request.parseAllValues("min_watermark", MIN_WATERMARK_HEADER, ReadProtocol::parseWatermark);
         List<Duration> lags = request.parseAllValues("max_lag", "X-Tidemark-Max-Lag", Units::parseDuration);
         long minWatermark = 0;
-        List<Long> epochIds = new ArrayList<>();
+        List<History.Position> positions = new ArrayList<>();
         for (MinWatermark watermark : watermarks) {
             minWatermark = Math.max(minWatermark, watermark.seqNo());
-            watermark.epochId().ifPresent(epochIds::add);
+            watermark.epochId().ifPresent(epochId -> positions.add(new History.Position(watermark.seqNo(), epochId)));
         }
         Duration maxLag = lags.isEmpty() ? null : Collections.min(lags);
         Duration timeout = request.getDuration("freshness_timeout", defaultTimeout);
         return minWatermark == 0 && maxLag == null
                 ? FreshnessDemand.NONE
-                : new FreshnessDemand(minWatermark, epochIds, maxLag, timeout);
+                : new FreshnessDemand(minWatermark, positions, maxLag, timeout);
     }
 
     private static MinWatermark parseWatermark(String text) {
@@ -59,11 +60,12 @@ public final class ReadProtocol {
                 parts.length == 1 ? OptionalLong.empty() : OptionalLong.of(Long.parseUnsignedLong(parts[1], 16)));
     }
 
-    /** Adds the {@code min_watermark} that only a history with the write at {@code seqNo} meets, unless {@code seqNo} is 0. */
-    public static RestResponse addMinWatermarkHeader(RestResponse response, long seqNo, long epochId) {
-        return seqNo == 0
+    /** Adds the {@code min_watermark} that only a history with the write at {@code position} meets, unless its {@code seqNo} is 0. */
+    public static RestResponse addMinWatermarkHeader(RestResponse response, History.Position position) {
+        return position.seqNo() == 0
                 ? response
-                : response.withHeader(MIN_WATERMARK_HEADER, seqNo + ":" + Long.toHexString(epochId));
+                : response.withHeader(
+                        MIN_WATERMARK_HEADER, position.seqNo() + ":" + Long.toHexString(position.epochId()));
     }
 
     /** Adds the replication headers; {@code generation} is 0 if the read named no existing index. */

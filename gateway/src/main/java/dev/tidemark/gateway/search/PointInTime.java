@@ -81,7 +81,7 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
             throw new ApiException(
                     412,
                     "stale_region_exception",
-                    "the point in time at watermark " + watermark + " lacks the epoch of min_watermark "
+                    "the point in time at watermark " + watermark + " lacks the write of min_watermark "
                             + demand.minWatermark());
         }
         if (demand.maxLag() != null && watermark != current.getWatermark()) {

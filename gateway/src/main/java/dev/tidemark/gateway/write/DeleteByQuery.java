@@ -5,6 +5,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
@@ -79,7 +80,7 @@ final class DeleteByQuery {
     private long deletedCount;
     private long conflictCount;
     private long batchCount;
-    private long lastSeqNo;
+    private History.Position lastPosition = History.Position.NONE;
 
     DeleteByQuery(RestRequest request, ReadOperations reads, MatchWriter writer, Duration timeout, Settings settings) {
         this.request = request;
@@ -133,8 +134,8 @@ final class DeleteByQuery {
         body.rejectUnreadKeys();
     }
 
-    /** Returns the position of the last saved delete, or 0. */
-    CompletableFuture<Long> deleteMatches(FreshnessDemand demand, Executor workers) {
+    /** Returns the position of the last saved delete, or {@link History.Position#NONE}. */
+    CompletableFuture<History.Position> deleteMatches(FreshnessDemand demand, Executor workers) {
         return deleteRemainingMatches(demand, workers)
                 .whenComplete((_, _) -> snapshot.closePoint())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
@@ -143,7 +144,7 @@ final class DeleteByQuery {
                                 : failure));
     }
 
-    private CompletableFuture<Long> deleteRemainingMatches(FreshnessDemand demand, Executor workers) {
+    private CompletableFuture<History.Position> deleteRemainingMatches(FreshnessDemand demand, Executor workers) {
         long size = Math.min(pageSize, maxDeletedCount - deletedCount);
         search.put("size", size);
         return readPage(demand, workers, System.nanoTime() + timeout.toNanos())
@@ -153,7 +154,7 @@ final class DeleteByQuery {
                                 && deletedCount < maxDeletedCount
                                 && !request.isDisconnected()
                         ? deleteRemainingMatches(demand, workers)
-                        : CompletableFuture.completedFuture(lastSeqNo));
+                        : CompletableFuture.completedFuture(lastPosition));
     }
 
     /** Returns the page's hit count. */
@@ -228,9 +229,10 @@ final class DeleteByQuery {
     private void countResults(List<WriteOperation> deletes, List<WriteResult> results) {
         batchCount++;
         matchCount += deletes.size();
+        History.Position position = WriteResult.findLastPosition(results);
+        lastPosition = position.seqNo() > lastPosition.seqNo() ? position : lastPosition;
         for (int i = 0; i < results.size(); i++) {
             ApiError error = results.get(i).error();
-            lastSeqNo = Math.max(lastSeqNo, results.get(i).seqNo());
             boolean conflict = error != null && error.status() == 409;
             deletedCount += error == null ? 1 : 0;
             conflictCount += conflict ? 1 : 0;
@@ -257,7 +259,7 @@ final class DeleteByQuery {
             throw addDeletedCount(new ApiException(
                     504,
                     "timeout_exception",
-                    "the deletes are saved up to seq_no [" + lastSeqNo
+                    "the deletes are saved up to seq_no [" + lastPosition.seqNo()
                             + "], but were not searchable in this region within [timeout]"));
         }
         ObjectNode body = Json.MAPPER

@@ -64,11 +64,6 @@ final class WriteForwarder {
                         request.operations().size(), WriteResult.ofFailure(classifyFailure(failure))));
     }
 
-    /** Returns the epoch of the latest response, which identifies the history of the positions returned so far. */
-    long getLastEpochId() {
-        return sender.getLastEpochId();
-    }
-
     private static ApiError classifyFailure(Throwable failure) {
         ApiException error = RestResponse.toApiException(failure);
         boolean outsideContract = error.getStatus() == 500 || error.getStatus() == HomeClient.NOT_LEADER_STATUS;

@@ -4,6 +4,7 @@ import static dev.tidemark.protocol.access.Access.WRITE;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.GatewaySettings;
@@ -154,13 +155,8 @@ public final class WriteRoutes {
                         writeOptions.refresh() == WriteOptions.Refresh.FALSE ? Runnable::run : workers);
     }
 
-    private RestResponse addMinWatermarkHeader(List<WriteResult> results, RestResponse response) {
-        return ReadProtocol.addMinWatermarkHeader(response, findLastSeqNo(results), forwarder.getLastEpochId());
-    }
-
-    /** Returns 0 if no result has a position. */
-    private static long findLastSeqNo(List<WriteResult> results) {
-        return results.stream().mapToLong(WriteResult::seqNo).max().orElse(0);
+    private static RestResponse addMinWatermarkHeader(List<WriteResult> results, RestResponse response) {
+        return ReadProtocol.addMinWatermarkHeader(response, WriteResult.findLastPosition(results));
     }
 
     private CompletableFuture<RestResponse> deleteByQuery(RestRequest request) {
@@ -175,13 +171,10 @@ public final class WriteRoutes {
         FreshnessDemand demand = protocol.parseDemand(request);
         return operation
                 .deleteMatches(demand, workers)
-                .thenCompose(lastSeqNo -> lastSeqNo == 0 || options.refresh() == WriteOptions.Refresh.FALSE
+                .thenCompose(last -> last.seqNo() == 0 || options.refresh() == WriteOptions.Refresh.FALSE
                         ? CompletableFuture.completedFuture(false)
                         : request.cancelOnDisconnect(waiter.awaitSearchable(
-                                        request.getIndexName(),
-                                        lastSeqNo,
-                                        forwarder.getLastEpochId(),
-                                        options.timeout()))
+                                        request.getIndexName(), last.seqNo(), last.epochId(), options.timeout()))
                                 .handle((_, failure) -> failure != null))
                 .thenApply(timedOut -> operation.formatResult((loop.getNanoTime() - startNanos) / 1_000_000, timedOut));
     }
@@ -199,8 +192,8 @@ public final class WriteRoutes {
     /** A write that is saved but not searchable in time gets 504: success would break the promise of a refresh. */
     private CompletableFuture<List<WriteResult>> awaitRefresh(
             RestRequest request, WriteOptions writeOptions, List<WriteItem> items, List<WriteResult> results) {
-        long lastSeqNo = writeOptions.refresh() == WriteOptions.Refresh.FALSE ? 0 : findLastSeqNo(results);
-        if (lastSeqNo == 0) {
+        History.Position last = WriteResult.findLastPosition(results);
+        if (last.seqNo() == 0 || writeOptions.refresh() == WriteOptions.Refresh.FALSE) {
             return CompletableFuture.completedFuture(results);
         }
         Map<String, CompletableFuture<Boolean>> searchableByIndex = new HashMap<>();
@@ -209,7 +202,7 @@ public final class WriteRoutes {
                 searchableByIndex.computeIfAbsent(
                         items.get(i).indexName(),
                         indexName -> request.cancelOnDisconnect(waiter.awaitSearchable(
-                                        indexName, lastSeqNo, forwarder.getLastEpochId(), writeOptions.timeout()))
+                                        indexName, last.seqNo(), last.epochId(), writeOptions.timeout()))
                                 .handle((_, failure) -> failure == null));
             }
         }

@@ -77,6 +77,10 @@ class AddedFieldTest {
                 assertStatus("_delete_by_query", negateQuery(query), 412);
             }
         }
+        assertStatus(
+                "_delete_by_query",
+                "{'query': {'multi_match': {'query': 'lamp', 'fields': ['title', 'other', 'seller.n*']}}}",
+                412);
         assertThat(index.searchIds("{'match_all': {}}")).containsExactly(1);
     }
 

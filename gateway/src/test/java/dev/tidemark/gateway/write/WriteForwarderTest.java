@@ -2,6 +2,7 @@ package dev.tidemark.gateway.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -43,6 +44,15 @@ class WriteForwarderTest implements HomeClient {
         assertThat(sendWrites("first", "expensive", "second")).containsExactly(201, 201, 201);
         assertThat(idsByRequest)
                 .containsExactly(List.of("first"), List.of("expensive", "second"), List.of("expensive"));
+    }
+
+    @Test
+    void serializesAResultWithoutItsEpoch() {
+        WriteResult result = Json.MAPPER.readValue("[\"CREATED\",1,2,null]", WriteResult.class);
+
+        assertThat(result).isEqualTo(new WriteResult(WriteResult.Outcome.CREATED, 1, 2, null));
+        assertThat(Json.BINARY_MAPPER.readTree(Json.BINARY_MAPPER.writeValueAsBytes(result)))
+                .hasToString("[\"CREATED\",1,2,null]");
     }
 
     /** Returns the HTTP status of each write. */

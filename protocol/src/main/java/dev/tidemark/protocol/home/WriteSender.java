@@ -34,7 +34,6 @@ public final class WriteSender {
     private final long senderId;
     private final AtomicLong requestCount = new AtomicLong();
     private volatile @Nullable ClockSample latestSample;
-    private volatile long lastEpochId;
 
     public WriteSender(RoleContext context, HomeClient home) {
         this.home = home;
@@ -51,11 +50,6 @@ public final class WriteSender {
         Call call = new Call(request, timeout);
         call.startAttempt();
         return call.results;
-    }
-
-    /** Returns the epoch of the latest results, which identifies the history of the positions returned so far. */
-    public long getLastEpochId() {
-        return lastEpochId;
     }
 
     private void refreshSample() {
@@ -120,8 +114,10 @@ public final class WriteSender {
                         if (response.results().size() < request.operations().size()) {
                             sendAttempt(sample);
                         } else {
-                            lastEpochId = sample.timestamp().epochId();
-                            results.complete(response.results());
+                            long epochId = sample.timestamp().epochId();
+                            results.complete(response.results().stream()
+                                    .map(result -> result.withEpochId(epochId))
+                                    .toList());
                         }
                     });
         }
