@@ -570,3 +570,25 @@ An independent model read the changed lines through `64c69b97`, and found no lim
 - `HomeRoleTest.suspectsARollbackOnALeaderThatHasNotRestartedWithTheMajority` replaces the unit test of 254, whose rule the fix of 269 removed. It is less strict: it has no second restart, and does not assert that an ordinary failover sets no mark. The script of 254 is unchanged.
 - `FrameSenderTest` keeps its assertion on an echo of the previous process, and adds that the credit is refused (277).
 - The mock gateway of `CommandAliasTest` answers the route that `load` now uses (263). `SearchServer` answers catalog requests (259).
+
+## Changes since `00d47870`
+
+An independent model read the changed lines of every existing test, checker, model and script through `493a21d7`. It did not read the five deleted scripts. It found no limit or timeout eased.
+
+| change | verdict |
+| --- | --- |
+| `AddedFieldTest.refusesADeletionThatMissesAddedValues` | **Was less strict; restored.** Its last query was dropped when the rule changed. It now demands the refusal. |
+| `RebuildTest.usesIndexingVersion3Once...`, deleted | **Was less strict; restored.** It also showed that a rebuild raises the indexing version, which `StoredCatalogTest` now checks for the layout. |
+| The audit's `Workload` | **Less strict on a cluster of version 0.3, and justified:** the rules may change during such a run, so it sends no equal or adjacent external versions. `WriteRulesTest` covers those under both versions. Stricter on 0.4. |
+| `history_checker.py` | Justified. It cannot predict a versioned write after a versioned one with an unknown outcome. It lacks the rules of 0.3. |
+| `CutoverChecker`, `IsolatedPowerLoss`, the simulation's `IndexNode`, `placement.pml` | As strict for the earlier faults. Each exemption needs a restore of an index or of home. `INDEX_RESTORE` changes the faults of existing seeds. |
+| `ClusterSimulationTest.reproducesAnOpenBug`, deleted | Stricter. It skipped a passing seed; three fixed scenarios must now pass. |
+| `RestoredHomeTest`, `ServedHistoryTest`, the two scripts of 251 | Stricter on safety. They no longer demand service beside a dead relay after home's reboot, which was [297](bugs/297-old-relay-disk-vouches-for-rollback.md). `RestoredHomeTest` supplies the read point itself, so it does not test the registers. |
+| `PartialUpdateTest`, `DottedPathResolverTest`, `RebuildTest`, `WriteRulesTest`, `StoreModelTest`, `HistoryTest`, `LogRecoveryTest`, `DocumentStoreTest`, `BackupIT`, `ElasticdumpCopy` | As strict, under the changed rules. |
+| `PackageDependencyTest` | As strict: the gateway's pom bans those modules. |
+| `WireSchemaTest`, `wire-schema.txt` | As strict. 0.3.0 sends the 16 removed requests only to a leader of 0.2.0. The reader itself then made the test skip components with `@JsonIgnore`. |
+| The tests and scripts for peers of 0.2.0, deleted | Justified, with that code. |
+| Scripts with `--skip-exports` or `--before-load` | As strict. The options keep their order of events, so only `BackupIT` runs the default order. |
+| The others | As strict. They follow new signatures, or gain cases. |
+
+Two new tests changed after a failing seed. `LostTickTest` waits 8 s before its restore, so it omits a restore while a replica reopens the point. `FeedReplayTest`, which the reader did not read, excludes more replays.
