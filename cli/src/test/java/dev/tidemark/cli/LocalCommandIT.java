@@ -14,6 +14,7 @@ import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -100,6 +101,15 @@ class LocalCommandIT {
         waitFor("a stopped process").until(() -> readProcessState(firstPid).startsWith("T"));
         runLocal(0, "resume " + node);
         waitFor("a resumed process").until(() -> !readProcessState(firstPid).startsWith("T"));
+        assertThat(runLocal(2, "slow " + node)).contains("--cpu", "--disk");
+        assertThat(runLocal(1, "slow " + node + " --cpu 0")).contains("expected a CPU ratio above 0");
+        runLocal(0, "slow " + node + " --disk 1mb");
+        runLocal(0, "slow " + node + " --cpu 0.1");
+        waitFor("a throttled process").until(() -> readProcessState(firstPid).startsWith("T"));
+        runLocal(0, "resume " + node);
+        waitFor("an unthrottled process")
+                .during(Duration.ofSeconds(1))
+                .until(() -> !readProcessState(firstPid).startsWith("T"));
         runLocal(0, "kill " + node);
         assertThat(listRunningProcesses()).noneMatch(process -> process.pid() == firstPid);
 
