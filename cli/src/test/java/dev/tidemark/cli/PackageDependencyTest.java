@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the dependencies between the packages of the main code. The poms check those between modules. */
 class PackageDependencyTest {
+    private static final String RATIS_ADAPTER_PACKAGE = "dev.tidemark.home.consensus.ratis";
     private static final String TEST_CLASS_DIRECTORY = PackageDependencyTest.class
             .getProtectionDomain()
             .getCodeSource()
@@ -20,5 +22,29 @@ class PackageDependencyTest {
     @Test
     void packagesHaveNoCycle() {
         slices().matching("dev.tidemark.(**)").should().beFreeOfCycles().check(MAIN_CLASSES);
+    }
+
+    @Test
+    void onlyTheAdapterUsesRatis() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(RATIS_ADAPTER_PACKAGE)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.ratis..")
+                .check(MAIN_CLASSES);
+    }
+
+    @Test
+    void onlyTheAdapterUsesReflectionInTheConsensusLayer() {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.tidemark.home.consensus..")
+                .and()
+                .resideOutsideOfPackage(RATIS_ADAPTER_PACKAGE)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.lang.reflect", "java.lang.invoke")
+                .check(MAIN_CLASSES);
     }
 }

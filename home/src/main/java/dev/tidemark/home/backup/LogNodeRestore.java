@@ -11,7 +11,7 @@ import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.HomeRole;
 import dev.tidemark.home.catalog.CatalogEditor;
-import dev.tidemark.home.consensus.RestoredGroup;
+import dev.tidemark.home.consensus.ratis.RestoredGroup;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.StoreCheckpoint;

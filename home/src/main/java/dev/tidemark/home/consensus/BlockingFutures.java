@@ -8,11 +8,11 @@ import java.util.concurrent.Future;
 import org.apache.lucene.util.IOUtils;
 
 /** Waits for file and network operations that run on other threads. */
-final class BlockingFutures {
+public final class BlockingFutures {
     private BlockingFutures() {}
 
     /** Returns the result of {@code operation}, or throws its own exception. */
-    static <T> T awaitResult(Future<T> operation) throws IOException {
+    public static <T> T awaitResult(Future<T> operation) throws IOException {
         try {
             return operation.get();
         } catch (ExecutionException e) {

@@ -23,11 +23,11 @@ import org.apache.lucene.util.IOUtils;
 /** Copies a checkpoint from {@code reader} and blocks meanwhile. {@code reader} must allow concurrent reads. */
 public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCancelled) {
     /** The disk has too little free space for the copy. */
-    static final class InsufficientSpaceException extends IOException {
+    public static final class InsufficientSpaceException extends IOException {
         private static final long serialVersionUID = 1;
 
         /** Not positive if only the reserve is missing. */
-        final long missingBytes;
+        public final long missingBytes;
 
         InsufficientSpaceException(String message, long missingBytes) {
             super(message);
@@ -48,7 +48,7 @@ public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCanc
     }
 
     /** Also fails if less than {@code reservedBytes} would remain free. */
-    long copyCheckpoint(Path directory, long reservedBytes) throws IOException {
+    public long copyCheckpoint(Path directory, long reservedBytes) throws IOException {
         IOUtils.rm(directory);
         Files.createDirectories(directory);
         Manifest manifest = reader.createCheckpoint();

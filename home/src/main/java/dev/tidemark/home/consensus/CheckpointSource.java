@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves checkpoints of the local state, at most one per requester. Confined to a loop that may block. */
-final class CheckpointSource {
+public final class CheckpointSource {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointSource.class);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -44,14 +44,15 @@ final class CheckpointSource {
     private final Map<Address, Lease> leasesByRequester = new HashMap<>();
 
     /** Replaces the contents of {@code directory}. */
-    CheckpointSource(Path directory, EventLoop loop, StateMachineDriver driver, Predicate<UUID> isMemberOfGroup) {
+    public CheckpointSource(
+            Path directory, EventLoop loop, StateMachineDriver driver, Predicate<UUID> isMemberOfGroup) {
         this.directory = directory;
         this.loop = loop;
         this.driver = driver;
         this.isMemberOfGroup = isMemberOfGroup;
     }
 
-    void startServing(Endpoint endpoint) {
+    public void startServing(Endpoint endpoint) {
         loop.execute(() -> deleteDirectory(directory));
         endpoint.onRequest(
                 CreateLogCheckpoint.class,

@@ -6,26 +6,26 @@ package dev.tidemark.home.consensus;
  * @param term the member may have voted in any term up to this one
  * @param log the member may have acknowledged any log up to this one
  */
-record Floors(long term, LogPosition log) {
+public record Floors(long term, LogPosition log) {
     /** The floors of a new member id, which has promised nothing. */
-    static final Floors NONE = new Floors(0, LogPosition.NONE);
+    public static final Floors NONE = new Floors(0, LogPosition.NONE);
 
-    Floors raiseTo(long otherTerm, LogPosition otherLog) {
+    public Floors raiseTo(long otherTerm, LogPosition otherLog) {
         // Ratis does not sync the directory of its term file, so a log can be ahead of the term beside it.
         long highestTerm = Math.max(term, Math.max(otherTerm, otherLog.term()));
         return new Floors(highestTerm, otherLog.compareTo(log) > 0 ? otherLog : log);
     }
 
     /** Applies to this member's votes for others and to its own campaigns. */
-    boolean allowsVote(long candidateTerm, LogPosition candidateLog) {
+    public boolean allowsVote(long candidateTerm, LogPosition candidateLog) {
         return candidateTerm > term && allowsPreVote(candidateLog);
     }
 
-    boolean allowsPreVote(LogPosition candidateLog) {
+    public boolean allowsPreVote(LogPosition candidateLog) {
         return candidateLog.compareTo(log) >= 0;
     }
 
-    boolean allowsLeader(long leaderTerm) {
+    public boolean allowsLeader(long leaderTerm) {
         return leaderTerm >= term;
     }
 }

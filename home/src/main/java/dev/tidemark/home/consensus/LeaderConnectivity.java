@@ -11,10 +11,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Detects a leader that replicates, but that fewer writers can reach than could reach one of its followers. Not thread-safe. */
-final class LeaderConnectivity {
+public final class LeaderConnectivity {
     /** The log nodes, and the regions, to which a log node cannot connect. Of a region, only relays and gateways count. */
-    record Outages(List<String> logNodes, List<String> regions) {
-        static Outages detectOutages(Topology topology, Predicate<String> isResponsive) {
+    public record Outages(List<String> logNodes, List<String> regions) {
+        public static Outages detectOutages(Topology topology, Predicate<String> isResponsive) {
             List<NodeSpec> clients = topology.nodes().stream()
                     .filter(node ->
                             node.roles().contains(Role.RELAY) || node.roles().contains(Role.GATEWAY))
@@ -42,12 +42,12 @@ final class LeaderConnectivity {
     private long handoverNanos;
     private boolean impaired;
 
-    LeaderConnectivity(long nowNanos) {
+    public LeaderConnectivity(long nowNanos) {
         handoverNanos = nowNanos;
     }
 
     /** Records a round of {@code leaderNode}, and returns the nodes to one of which it must hand over, if any. */
-    List<String> pollSuccessors(String leaderNode, StatusRound round, long nowNanos) {
+    public List<String> pollSuccessors(String leaderNode, StatusRound round, long nowNanos) {
         MemberStatus previous = previousStatus;
         MemberStatus leader = round.findAnswer(leaderNode).orElse(null);
         previousStatus = leader;

@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
  * Detects a leader that exchanges heartbeats but completes no append, while its followers could commit without it. Not
  * thread-safe.
  */
-final class LeaderStallDetector {
+public final class LeaderStallDetector {
     /**
      * The positions of a leader.
      *
      * @param matchIndexes those of the other members that answer heartbeats
      */
-    record Progress(long term, long syncedIndex, long appliedIndex, List<Long> matchIndexes, int memberCount) {}
+    public record Progress(long term, long syncedIndex, long appliedIndex, List<Long> matchIndexes, int memberCount) {}
 
     private static final int SYNC_TIMEOUT_FACTOR = 4;
     private static final int COMMIT_TIMEOUT_FACTOR = 12;
@@ -32,12 +32,12 @@ final class LeaderStallDetector {
     private int backoffFactor = 1;
     private long lastStallNanos;
 
-    LeaderStallDetector(Duration electionTimeout) {
+    public LeaderStallDetector(Duration electionTimeout) {
         this.electionTimeout = electionTimeout;
     }
 
     /** Returns why the leader must hand over, if it must. {@code progress} is null while this node does not lead. */
-    Optional<String> pollStall(@Nullable Progress progress, long nowNanos) {
+    public Optional<String> pollStall(@Nullable Progress progress, long nowNanos) {
         if (nowNanos - lastStallNanos > BACKOFF_PERIOD.toNanos() * backoffFactor / 2) {
             backoffFactor = 1;
         }

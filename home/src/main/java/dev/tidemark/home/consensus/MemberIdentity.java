@@ -11,17 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param damage why the node's log or state is unusable. A damaged node counts as empty, except that it proves that a
  *     history exists and so prevents a bootstrap.
  */
-record MemberIdentity(
+public record MemberIdentity(
         MemberId id, @Nullable Group group, @Nullable String damage) {
     /** One Raft group, and so one history. {@code founders} is its first configuration. */
-    record Group(UUID id, List<MemberId> founders) {}
+    public record Group(UUID id, List<MemberId> founders) {}
 
-    static MemberIdentity ofMember(MemberId id, Group group) {
+    public static MemberIdentity ofMember(MemberId id, Group group) {
         return new MemberIdentity(id, group, null);
     }
 
     /** Returns whether the node belongs to a group, or did before its data was damaged. */
-    boolean hasHistory() {
+    public boolean hasHistory() {
         return group != null || damage != null;
     }
 }

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * MemberWitness}, so a witness with a lower number is one that the node has left on another machine. Every status request
  * and every answer carries the numbers. A change throws {@link UncheckedIOException} if it cannot be stored. Thread-safe.
  */
-final class MemberIncarnations {
+public final class MemberIncarnations {
     record StoredIncarnations(Map<String, Long> numbersByNode) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(MemberIncarnations.class);
@@ -25,7 +25,7 @@ final class MemberIncarnations {
     private Map<String, Long> numbersByNode = Map.of();
     private boolean loaded;
 
-    MemberIncarnations(Disk disk) {
+    public MemberIncarnations(Disk disk) {
         file = new StateFile<>(disk, "incarnations", FORMAT_VERSION, StoredIncarnations.class);
         try {
             loadNumbers(false);
@@ -35,7 +35,7 @@ final class MemberIncarnations {
     }
 
     /** Reads the file unless that has succeeded before. An unreadable one counts as empty if the node is {@code damaged}. */
-    synchronized void loadNumbers(boolean damaged) {
+    public synchronized void loadNumbers(boolean damaged) {
         if (loaded) {
             return;
         }
@@ -52,20 +52,20 @@ final class MemberIncarnations {
         loaded = true;
     }
 
-    synchronized Map<String, Long> getNumbers() {
+    public synchronized Map<String, Long> getNumbers() {
         return numbersByNode;
     }
 
-    synchronized long getNumber(String node) {
+    public synchronized long getNumber(String node) {
         return getNumbers().getOrDefault(node, 0L);
     }
 
-    synchronized long incrementNumber(String node) {
+    public synchronized long incrementNumber(String node) {
         raiseNumbers(Map.of(node, getNumber(node) + 1));
         return getNumber(node);
     }
 
-    synchronized void raiseNumbers(Map<String, Long> otherNumbers) {
+    public synchronized void raiseNumbers(Map<String, Long> otherNumbers) {
         loadNumbers(false);
         Map<String, Long> merged = new TreeMap<>(getNumbers());
         otherNumbers.forEach((node, number) -> merged.merge(node, number, Math::max));

@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param lastPosition the end of the log; only the applied position while the node awaits admission
  * @param members the ids of the node's newest configuration and of its applied one
  */
-record MemberStatus(
+public record MemberStatus(
         MemberIdentity identity, Activity activity, long term, LogPosition lastPosition, List<MemberId> members) {
 
     /** The node's part in Raft. */
-    enum Activity {
+    public enum Activity {
         /** Empty, damaged or recovering. */
         INACTIVE,
         FOLLOWING,
@@ -31,11 +31,11 @@ record MemberStatus(
      * @param leader the sender, if it leads a cluster whose catalog lists the recipient as a log node
      * @param memberNodes the nodes in the Raft configuration of {@code leader}
      */
-    record MemberStatusRequest(
+    public record MemberStatusRequest(
             Map<String, Long> incarnations,
             @Nullable MemberIdentity leader,
             @Nullable List<String> memberNodes) implements Request<MemberStatusResponse> {
-        MemberStatusRequest(Map<String, Long> incarnations) {
+        public MemberStatusRequest(Map<String, Long> incarnations) {
             this(incarnations, null, null);
         }
 
@@ -50,18 +50,18 @@ record MemberStatus(
      *
      * @param stateBlocked whether a read or write of the node's state has been running for an election timeout
      */
-    record MemberStatusResponse(
+    public record MemberStatusResponse(
             MemberStatus status, Map<String, Long> incarnations, Outages outages, boolean stateBlocked) {}
 
-    static MemberStatus ofEmpty(MemberIdentity identity) {
+    public static MemberStatus ofEmpty(MemberIdentity identity) {
         return new MemberStatus(identity, Activity.INACTIVE, 0, LogPosition.NONE, List.of());
     }
 
-    boolean sharesGroupWith(MemberStatus other) {
+    public boolean sharesGroupWith(MemberStatus other) {
         return Objects.equals(identity.group(), other.identity.group());
     }
 
-    List<String> listMemberNodes() {
+    public List<String> listMemberNodes() {
         return members.stream().map(MemberId::node).distinct().toList();
     }
 }

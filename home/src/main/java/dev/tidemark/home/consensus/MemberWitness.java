@@ -10,15 +10,15 @@ import java.util.Optional;
  * Records in the {@link WitnessDirectory} an upper bound on this member's votes, acknowledgements and commits, each before
  * another node can learn of it. {@code models/log_restart.pml} checks what it must include. Thread-safe.
  */
-final class MemberWitness {
+public final class MemberWitness {
     /**
      * Every promise of {@code identity} is within {@code floors}, unless the node has a later {@code incarnation}.
      *
      * @param confirmedLog the highest entry that the member has acknowledged or committed under this witness. The log
      *     floor may be higher, because it starts from the logs of the other members.
      */
-    record Promises(MemberIdentity identity, long incarnation, Floors floors, LogPosition confirmedLog) {
-        Promises {
+    public record Promises(MemberIdentity identity, long incarnation, Floors floors, LogPosition confirmedLog) {
+        public Promises {
             // A witness of version 0.2.0 lacks the component.
             confirmedLog = Objects.requireNonNullElse(confirmedLog, LogPosition.NONE);
         }
@@ -26,17 +26,17 @@ final class MemberWitness {
 
     private final WitnessFile<Promises> file;
 
-    MemberWitness(Settings settings) {
+    public MemberWitness(Settings settings) {
         file = new WitnessFile<>(WitnessDirectory.openDisk(settings), "log", Promises.class);
     }
 
-    synchronized Optional<Promises> findPromises(MemberIdentity identity) {
+    public synchronized Optional<Promises> findPromises(MemberIdentity identity) {
         return Optional.ofNullable(file.getValue())
                 .filter(promises -> promises.identity().equals(identity));
     }
 
     /** Starts from the {@code floors} with which {@code identity} has recovered, before it takes part in Raft. */
-    synchronized void startRecording(MemberIdentity identity, long incarnation, Floors floors) {
+    public synchronized void startRecording(MemberIdentity identity, long incarnation, Floors floors) {
         // Other floors mean that the recovery has rejected this witness, as after the second restore of one backup.
         LogPosition confirmedLog = findPromises(identity)
                 .filter(promises -> promises.incarnation() == incarnation
@@ -47,11 +47,11 @@ final class MemberWitness {
     }
 
     /** Has the effect of a reboot. */
-    synchronized void deletePromises() {
+    public synchronized void deletePromises() {
         file.setValue(null);
     }
 
-    synchronized void recordPromise(long term, LogPosition log) {
+    public synchronized void recordPromise(long term, LogPosition log) {
         Promises promises = file.getValue();
         if (promises != null) {
             file.setValue(new Promises(

@@ -17,7 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletionException;
 
 /** Reads the checkpoints of {@code source}, which must be a member of {@code groupId}, on the bulk lane. */
-record PeerCheckpointReader(Endpoint endpoint, Address source, UUID groupId) implements CheckpointReader {
+public record PeerCheckpointReader(Endpoint endpoint, Address source, UUID groupId) implements CheckpointReader {
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(3);
 
     @Override

@@ -4,7 +4,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Measures for how long pending work has made no progress. A pause of this process does not count. Not thread-safe. */
-final class StallTimer {
+public final class StallTimer {
     /** A longer time between two polls counts as this much. */
     private static final long MAX_POLL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -17,7 +17,7 @@ final class StallTimer {
      *
      * @param progress null if no work is pending
      */
-    boolean pollStalled(@Nullable Object progress, Duration timeout, long nowNanos) {
+    public boolean pollStalled(@Nullable Object progress, Duration timeout, long nowNanos) {
         stalledNanos = progress != null && progress.equals(lastProgress)
                 ? stalledNanos + Math.min(nowNanos - lastPollNanos, MAX_POLL_INTERVAL_NANOS)
                 : 0;

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * Calls the {@link ReplicatedStateMachine} as its contract promises, across restarts of the Ratis server. Thread-safe:
  * its monitor serializes the calls, so no thread that holds a Ratis lock may wait for it.
  */
-final class StateMachineDriver {
+public final class StateMachineDriver {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
 
     private final ReplicatedStateMachine stateMachine;
@@ -30,40 +30,40 @@ final class StateMachineDriver {
     private volatile boolean closed;
     private volatile long lastLedTerm;
 
-    StateMachineDriver(ReplicatedStateMachine stateMachine, Executor callbackExecutor, Timer commitLatency) {
+    public StateMachineDriver(ReplicatedStateMachine stateMachine, Executor callbackExecutor, Timer commitLatency) {
         this.stateMachine = stateMachine;
         this.callbackExecutor = callbackExecutor;
         this.commitLatency = commitLatency;
         this.appliedPosition = stateMachine.getDurablePosition();
     }
 
-    LogPosition getAppliedPosition() {
+    public LogPosition getAppliedPosition() {
         return appliedPosition;
     }
 
-    LogPosition getDurablePosition() {
+    public LogPosition getDurablePosition() {
         return stateMachine.getDurablePosition();
     }
 
-    void reportRecovery() {
+    public void reportRecovery() {
         stateMachine.onRecovered();
     }
 
-    void requestFlush() {
+    public void requestFlush() {
         stateMachine.requestFlush();
     }
 
     @Nullable
-    TermAppends getLeaderTerm() {
+    public TermAppends getLeaderTerm() {
         return leaderTerm;
     }
 
-    long getLastLedTerm() {
+    public long getLastLedTerm() {
         return lastLedTerm;
     }
 
     /** Applies a committed entry; {@code appended} is false for the entries that Ratis writes itself. */
-    synchronized void applyEntry(LogPosition position, byte[] payload, boolean appended) {
+    public synchronized void applyEntry(LogPosition position, byte[] payload, boolean appended) {
         TermAppends led = leaderTerm;
         if (led != null && position.term() != led.getTerm()) {
             led.endTerm();
@@ -85,7 +85,7 @@ final class StateMachineDriver {
     }
 
     /** Starts {@code term}, whose first entry has been applied. A term is led at most once. */
-    synchronized void startLeadership(long term) {
+    public synchronized void startLeadership(long term) {
         if (term > lastLedTerm && !suspended && !closed) {
             leaderTerm = new TermAppends(term);
             lastLedTerm = term;
@@ -95,14 +95,14 @@ final class StateMachineDriver {
     }
 
     /** Does not block. */
-    void endLeadership(@Nullable TermAppends led) {
+    public void endLeadership(@Nullable TermAppends led) {
         if (led != null) {
             led.endTerm();
             callbackExecutor.execute(this::deliverLeadershipLoss);
         }
     }
 
-    synchronized void deliverLeadershipLoss() {
+    public synchronized void deliverLeadershipLoss() {
         TermAppends led = leaderTerm;
         if (led != null && led.hasEnded()) {
             leaderTerm = null;
@@ -114,12 +114,12 @@ final class StateMachineDriver {
     }
 
     /** Stops applying entries until {@link #clearState}. Does not block. */
-    void suspendState() {
+    public void suspendState() {
         suspended = true;
         endLeadership(leaderTerm);
     }
 
-    void clearState() {
+    public void clearState() {
         replaceState(() -> {
             stateMachine.clearState();
             suspended = false;
@@ -127,34 +127,34 @@ final class StateMachineDriver {
         });
     }
 
-    Optional<String> findHistoryConflict() {
+    public Optional<String> findHistoryConflict() {
         return stateMachine.findHistoryConflict();
     }
 
-    Optional<Long> findOldestOperationNanos() {
+    public Optional<Long> findOldestOperationNanos() {
         return stateMachine.findOldestOperationNanos();
     }
 
-    Optional<String> findIoError() {
+    public Optional<String> findIoError() {
         return stateMachine.findIoError();
     }
 
     /** Reopens the state if it has had an I/O error. No server may be running. */
-    void maybeReopenState() {
+    public void maybeReopenState() {
         if (findIoError().isPresent()) {
             replaceState(stateMachine::reopenState);
         }
     }
 
-    long getStoredBytes() {
+    public long getStoredBytes() {
         return stateMachine.getStoredBytes();
     }
 
-    LogPosition verifyCheckpoint(Path directory) throws IOException {
+    public LogPosition verifyCheckpoint(Path directory) throws IOException {
         return stateMachine.verifyCheckpoint(directory);
     }
 
-    void installCheckpoint(Path directory) {
+    public void installCheckpoint(Path directory) {
         replaceState(() -> stateMachine.installCheckpoint(directory));
     }
 
@@ -170,7 +170,7 @@ final class StateMachineDriver {
     }
 
     /** Waits for the running calls, and allows no more. */
-    void closeDriver() {
+    public void closeDriver() {
         endLeadership(leaderTerm);
         deliverLeadershipLoss();
         replaceState(() -> closed = true);

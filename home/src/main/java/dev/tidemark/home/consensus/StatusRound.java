@@ -21,22 +21,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The answers to one status request to each log node. Every answer was computed after the round began. */
-record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNode, Set<String> blockedNodes) {
+public record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNode, Set<String> blockedNodes) {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    StatusRound(List<MemberStatus> answers) {
+    public StatusRound(List<MemberStatus> answers) {
         this(answers, Map.of(), Set.of());
     }
 
     /** Completes when each of {@code nodes} has answered, failed or timed out. Stores the incarnation numbers of each answer. */
-    static CompletableFuture<StatusRound> pollNodes(
+    public static CompletableFuture<StatusRound> pollNodes(
             RoleContext context, MemberIncarnations incarnations, Collection<String> nodes) {
         return pollNodes(
                 context, new MemberStatusRequest(incarnations.getNumbers()), incarnations::raiseNumbers, nodes);
     }
 
     /** Like {@link #pollNodes}, and also tells {@code nodes} that they belong to the group of {@code leader}. */
-    static CompletableFuture<StatusRound> pollAsLeader(
+    public static CompletableFuture<StatusRound> pollAsLeader(
             RoleContext context,
             MemberIncarnations incarnations,
             Collection<String> nodes,
@@ -53,7 +53,7 @@ record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNod
     }
 
     /** Polls the log nodes without exchanging incarnation numbers, and so without using the disk. */
-    static CompletableFuture<StatusRound> pollWithoutIncarnations(RoleContext context) {
+    public static CompletableFuture<StatusRound> pollWithoutIncarnations(RoleContext context) {
         return pollNodes(
                 context,
                 new MemberStatusRequest(Map.of()),
@@ -96,18 +96,18 @@ record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNod
                 responses.stream().map(MemberStatusResponse::status).toList(), outagesByNode, blockedNodes);
     }
 
-    Optional<MemberStatus> findAnswer(String node) {
+    public Optional<MemberStatus> findAnswer(String node) {
         return answers.stream()
                 .filter(answer -> answer.identity().id().node().equals(node))
                 .findFirst();
     }
 
-    List<String> listUnresponsiveNodes(List<String> nodes) {
+    public List<String> listUnresponsiveNodes(List<String> nodes) {
         return nodes.stream().filter(node -> findAnswer(node).isEmpty()).toList();
     }
 
     /** Returns whether a majority of {@code members} answered as active under the ids in {@code members}. */
-    boolean hasActiveMajority(List<MemberId> members) {
+    public boolean hasActiveMajority(List<MemberId> members) {
         long activeCount = answers.stream()
                 .filter(answer -> answer.activity() != Activity.INACTIVE
                         && members.contains(answer.identity().id()))
@@ -116,7 +116,7 @@ record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNod
     }
 
     /** Returns whether some follower has answered, and the state of each one is blocked. */
-    boolean isEveryFollowerBlocked() {
+    public boolean isEveryFollowerBlocked() {
         List<String> followers = answers.stream()
                 .filter(answer -> answer.activity() == Activity.FOLLOWING)
                 .map(answer -> answer.identity().id().node())
@@ -125,7 +125,7 @@ record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNod
     }
 
     /** Returns the highest term of the inactive nodes in the group of {@code member}, or 0. */
-    long findHighestInactiveTerm(MemberIdentity member) {
+    public long findHighestInactiveTerm(MemberIdentity member) {
         return answers.stream()
                 .filter(answer -> answer.activity() == Activity.INACTIVE
                         && Objects.equals(answer.identity().group(), member.group()))
@@ -135,7 +135,7 @@ record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNod
     }
 
     /** Returns a leader that can commit a membership change: no later term is known, and its majority is active. */
-    Optional<MemberStatus> findWorkingLeader() {
+    public Optional<MemberStatus> findWorkingLeader() {
         return answers.stream()
                 .filter(leader -> leader.activity() == Activity.LEADING
                         && hasActiveMajority(leader.members())

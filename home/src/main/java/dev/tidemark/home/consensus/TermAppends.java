@@ -7,9 +7,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The incomplete appends of one term that this node leads, in log order. Thread-safe. */
-final class TermAppends {
+public final class TermAppends {
     /** One append. {@code sequence} numbers the appends of the term from 1. */
-    record Append(TermAppends owner, long sequence, byte[] payload, long startNanos, CompletableFuture<Long> result) {}
+    public record Append(
+            TermAppends owner, long sequence, byte[] payload, long startNanos, CompletableFuture<Long> result) {}
+
+    public static final int MAX_PENDING_ENTRIES = 8192;
+    public static final long MAX_PENDING_BYTES = 128L << 20;
 
     private final long term;
     private final Queue<Append> appends = new ArrayDeque<>();
@@ -23,14 +27,13 @@ final class TermAppends {
         this.term = term;
     }
 
-    long getTerm() {
+    public long getTerm() {
         return term;
     }
 
     /** Returns null if the term accepts no more appends. Exceeding the limits ends it. */
-    synchronized @Nullable Append acceptAppend(byte[] payload) {
-        ended |= appends.size() >= RatisConfiguration.MAX_PENDING_ENTRIES
-                || byteCount + payload.length > RatisConfiguration.MAX_PENDING_BYTES;
+    public synchronized @Nullable Append acceptAppend(byte[] payload) {
+        ended |= appends.size() >= MAX_PENDING_ENTRIES || byteCount + payload.length > MAX_PENDING_BYTES;
         if (ended || draining) {
             return null;
         }
@@ -44,7 +47,7 @@ final class TermAppends {
      * Returns whether {@code append} may enter the log in {@code currentTerm}. Once one append was refused, by this
      * check or by Ratis, no later one has the next sequence number, so the logged appends are a prefix.
      */
-    synchronized boolean admitToLog(Append append, long currentTerm) {
+    public synchronized boolean admitToLog(Append append, long currentTerm) {
         boolean admitted = !ended && currentTerm == term && append.sequence() == loggedCount + 1;
         loggedCount += admitted ? 1 : 0;
         return admitted;
@@ -58,7 +61,7 @@ final class TermAppends {
     }
 
     /** Refuses further appends, and returns a future that completes with the last accepted one. */
-    synchronized CompletableFuture<?> drainAppends() {
+    public synchronized CompletableFuture<?> drainAppends() {
         draining = true;
         return CompletableFuture.allOf(appends.stream().map(Append::result).toArray(CompletableFuture<?>[]::new));
     }
@@ -67,7 +70,7 @@ final class TermAppends {
         ended = true;
     }
 
-    boolean hasEnded() {
+    public boolean hasEnded() {
         return ended;
     }
 

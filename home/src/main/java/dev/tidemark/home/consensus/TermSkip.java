@@ -11,7 +11,7 @@ public final class TermSkip {
     private TermSkip() {}
 
     /** Returns the wall clock's milliseconds, or the smallest skip after {@code lastTerm} if the clock is behind that. */
-    static long computeTerm(long lastTerm) {
+    public static long computeTerm(long lastTerm) {
         return Math.max(System.currentTimeMillis(), lastTerm + MIN_TERM_COUNT);
     }
 

@@ -1,2 +1,2 @@
-/** The replicated log of the home region: Apache Ratis, made safe against old, empty and corrupt disks. */
+/** The replicated log of the home region: its interfaces, messages and rules, which do not depend on a Raft library. */
 package dev.tidemark.home.consensus;

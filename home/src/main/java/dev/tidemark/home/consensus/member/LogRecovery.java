@@ -1,0 +1,291 @@
+package dev.tidemark.home.consensus.member;
+
+import dev.tidemark.core.config.RecoveryOverride;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.home.consensus.Floors;
+import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.consensus.MemberId;
+import dev.tidemark.home.consensus.MemberIdentity;
+import dev.tidemark.home.consensus.MemberIdentity.Group;
+import dev.tidemark.home.consensus.MemberIncarnations;
+import dev.tidemark.home.consensus.MemberStatus;
+import dev.tidemark.home.consensus.MemberWitness.Promises;
+import dev.tidemark.home.consensus.StatusRound;
+import dev.tidemark.transport.RoleContext;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides how a started log node may take part in Raft; {@code models/log_restart.pml} checks the rule. An old disk
+ * looks like a current one, so the node has three safe choices, of which it takes the first that is possible:
+ *
+ * <ul>
+ *   <li>Keep its member id, with the floors of its {@code MemberWitness}. A witness lacks the promises that the
+ *       member has made on another machine, so a majority must know no later {@linkplain MemberIncarnations incarnation}.
+ *   <li>Keep its member id, after hearing from <em>every</em> member twice. Each vote and acknowledgement that it may have
+ *       forgotten was given to one of them, so their terms and logs bound its promises. A majority does not: the
+ *       candidate that holds a forgotten vote may be outside it.
+ *   <li>Take a new id, which a working leader then swaps in. The old id has crashed for good, as Raft permits.
+ * </ul>
+ *
+ * <p>If a majority has rebooted on old disks, no node knows the terms of the history that those disks have lost. So a node that
+ * has neither a witness nor an active majority raises its term floor to the wall clock; see {@code LogStorage.skipAbandonedTerms}.
+ *
+ * <p>Confined to the context's event loop.
+ */
+final class LogRecovery {
+    /** Receives the decisions. Founding or joining a group ends the recovery. */
+    interface Listener {
+        /** The node is a founder of {@code group}. It must recover again as a member: it may have been one before. */
+        void foundGroup(Group group);
+
+        /** The node must rejoin under {@code identity}; it has caught up once it has applied {@code leaderPosition}. */
+        void joinGroup(MemberIdentity identity, boolean keepLog, LogPosition leaderPosition);
+
+        /** The node may act under its id. Called again whenever the log floor falls, until {@link #stopRounds}. */
+        void resumeMember(long incarnation, Floors floors);
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+    private static final Duration WITNESS_DELAY = Duration.ofSeconds(1);
+    private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final RoleContext context;
+    private final EventLoop loop;
+    private final boolean forced;
+    private final MemberIncarnations incarnations;
+    private final LongUnaryOperator termSkip;
+    private final long startNanos;
+    private final Listener listener;
+    private final Set<String> reportedNodes = new TreeSet<>();
+
+    /** Null once it is known to be invalid. */
+    private @Nullable Promises witness;
+
+    private @Nullable Floors firstRoundFloors;
+    private @Nullable Floors floors;
+
+    /** The incarnation number of the witness, or the one that this recovery has taken, or -1. */
+    private long incarnation;
+
+    private long lastWarningNanos;
+    private boolean stopped;
+
+    private LogRecovery(
+            RoleContext context,
+            MemberIncarnations incarnations,
+            boolean forced,
+            @Nullable Promises witness,
+            LongUnaryOperator termSkip,
+            Listener listener) {
+        this.context = context;
+        this.termSkip = termSkip;
+        this.loop = context.loop();
+        this.forced = forced;
+        this.incarnations = incarnations;
+        this.witness = witness;
+        this.incarnation = witness == null ? -1 : witness.incarnation();
+        this.startNanos = loop.getNanoTime();
+        this.listener = listener;
+        this.lastWarningNanos = loop.getNanoTime();
+    }
+
+    /** Starts the first round. For {@code forced}, see {@link RecoveryOverride#FORCE_RECOVERY}, and for {@code termSkip}, {@code TermSkip.computeTerm}. */
+    static LogRecovery startRounds(
+            RoleContext context,
+            MemberIncarnations incarnations,
+            boolean forced,
+            @Nullable Promises witness,
+            LongUnaryOperator termSkip,
+            Listener listener) {
+        LogRecovery recovery =
+                new LogRecovery(context, incarnations, forced, forced ? null : witness, termSkip, listener);
+        recovery.startRound();
+        return recovery;
+    }
+
+    void stopRounds() {
+        stopped = true;
+    }
+
+    private void startRound() {
+        Set<String> nodes = new TreeSet<>(context.getTopology().listLogNodes());
+        nodes.add(context.node().name());
+        reportedNodes.stream()
+                .filter(node -> context.getTopology().findNode(node).isPresent())
+                .forEach(nodes::add);
+        var _ = StatusRound.pollNodes(context, incarnations, nodes)
+                .thenAccept(round -> loop.execute(() -> finishRound(round)));
+    }
+
+    private void finishRound(StatusRound round) {
+        if (stopped) {
+            return;
+        }
+        round.findAnswer(context.node().name()).ifPresent(own -> {
+            if (own.identity().group() == null) {
+                decideAsEmpty(own, round);
+            } else {
+                decideAsMember(own, round);
+            }
+        });
+        if (!stopped) {
+            loop.schedule(ROUND_INTERVAL, this::startRound);
+        }
+    }
+
+    private void decideAsEmpty(MemberStatus own, StatusRound round) {
+        for (MemberStatus answer : round.answers()) {
+            Group group = answer.identity().group();
+            if (group != null
+                    && own.identity().damage() == null
+                    && group.founders().contains(own.identity().id())) {
+                foundGroup(group);
+                return;
+            }
+        }
+        Optional<MemberStatus> leader = round.findWorkingLeader();
+        if (leader.isPresent()) {
+            joinLeader(leader.get(), false);
+        } else if (round.answers().stream().map(MemberStatus::identity).anyMatch(MemberIdentity::hasHistory)) {
+            warnPeriodically("has no usable log, and waits for the other log nodes to elect a leader");
+        } else {
+            warnPeriodically(
+                    "is empty, and reaches no log node with a history. For a new cluster, run 'tidemark bootstrap'."
+                            + " Otherwise start the log nodes that have their disks and list them in cluster.yaml, or restore a backup");
+        }
+    }
+
+    private void decideAsMember(MemberStatus own, StatusRound round) {
+        Optional<MemberStatus> leader = round.findWorkingLeader();
+        if (leader.isPresent() && !leader.get().sharesGroupWith(own)) {
+            if (own.lastPosition().equals(LogPosition.NONE) && own.term() == 0) {
+                joinLeader(leader.get(), false);
+            } else {
+                warnPeriodically("holds another history than the leader ["
+                        + leader.get().identity().id().node() + "]; empty its data directory to make it join");
+            }
+            return;
+        }
+        List<MemberStatus> answers =
+                round.answers().stream().filter(own::sharesGroupWith).toList();
+        MemberStatus best = answers.stream()
+                .max(Comparator.comparing(
+                                (MemberStatus answer) -> !answer.members().isEmpty())
+                        .thenComparing(MemberStatus::lastPosition))
+                .orElseThrow();
+        List<String> memberNodes = best.listMemberNodes();
+        reportedNodes.addAll(memberNodes);
+        List<String> unresponsiveNodes = round.listUnresponsiveNodes(memberNodes);
+
+        boolean complete = !memberNodes.isEmpty() && unresponsiveNodes.isEmpty();
+        boolean mayBeRolledBack =
+                !best.lastPosition().equals(LogPosition.NONE) && !round.hasActiveMajority(best.members());
+        Promises promises = floors == null
+                        && incarnation == incarnations.getNumber(context.node().name())
+                ? witness
+                : null;
+        if (promises != null && 2 * countAnswers(answers, memberNodes) > memberNodes.size()) {
+            if (complete || loop.getNanoTime() - startNanos >= WITNESS_DELAY.toNanos()) {
+                LOG.info("recovering from the witness");
+                floors = promises.floors();
+                listener.resumeMember(incarnation, floors);
+            }
+        } else if (promises != null) {
+            warnPeriodically("cannot vote before a majority of " + memberNodes + " answers with a usable log");
+        } else if (complete) {
+            acceptCompleteRound(answers, mayBeRolledBack);
+        } else if (floors != null) {
+            LOG.debug("keeps the floors {}: {} did not answer", floors, unresponsiveNodes);
+        } else if (leader.isPresent()) {
+            joinLeader(leader.get(), true);
+        } else if (forced && 2 * unresponsiveNodes.size() < memberNodes.size()) {
+            LOG.warn(
+                    "recovery is forced without an answer from {}; the local disk is assumed current",
+                    unresponsiveNodes);
+            acceptCompleteRound(answers, mayBeRolledBack);
+        } else {
+            warnPeriodically(
+                    "cannot vote before " + unresponsiveNodes + " answer, because its disk may be old. Start or"
+                            + " replace them, or see the option --force-recovery");
+        }
+    }
+
+    private static long countAnswers(List<MemberStatus> answers, List<String> nodes) {
+        return answers.stream()
+                .filter(answer -> nodes.contains(answer.identity().id().node()))
+                .count();
+    }
+
+    private void acceptCompleteRound(List<MemberStatus> answers, boolean mayBeRolledBack) {
+        if (floors == null
+                && incarnation != incarnations.getNumber(context.node().name())) {
+            // The next two rounds store the number on every member, which invalidates any witness on another machine.
+            firstRoundFloors = null;
+            witness = null;
+            try {
+                incarnation = incarnations.incrementNumber(context.node().name());
+            } catch (UncheckedIOException e) {
+                warnPeriodically("cannot store its incarnation number: " + e.getMessage());
+            }
+            return;
+        }
+        Floors reported = firstRoundFloors == null ? Floors.NONE : firstRoundFloors;
+        for (MemberStatus answer : answers) {
+            reported = reported.raiseTo(answer.term(), answer.lastPosition());
+        }
+        if (witness != null && witness.confirmedLog().compareTo(reported.log()) > 0) {
+            warnPeriodically("has confirmed the log through " + witness.confirmedLog() + ", but the best log ends at "
+                    + reported.log() + ", so it does not vote. Restore a current disk, or accept the loss of those"
+                    + " entries with the option --force-recovery");
+            reported = reported.raiseTo(0, witness.confirmedLog());
+        }
+        // In one round, a node can answer before it receives an entry or a vote, and the other holder after it has
+        // lost its disk. The next round polls the first node again.
+        if (firstRoundFloors == null) {
+            firstRoundFloors = reported;
+            return;
+        }
+        firstRoundFloors = null;
+        if (floors == null) {
+            floors = mayBeRolledBack
+                    ? reported.raiseTo(termSkip.applyAsLong(reported.log().term()), LogPosition.NONE)
+                    : reported;
+            listener.resumeMember(incarnation, floors);
+        } else if (reported.log().compareTo(floors.log()) < 0) {
+            // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any two
+            // complete rounds bound the forgotten acknowledgements.
+            floors = new Floors(floors.term(), reported.log());
+            listener.resumeMember(incarnation, floors);
+        }
+    }
+
+    private void foundGroup(Group group) {
+        stopRounds();
+        listener.foundGroup(group);
+    }
+
+    private void joinLeader(MemberStatus leader, boolean keepLog) {
+        stopRounds();
+        // The id is always fresh: the stored one may be from an old disk, and have been a member since.
+        MemberId id = MemberId.generateId(context.node().name(), context.random());
+        listener.joinGroup(new MemberIdentity(id, leader.identity().group(), null), keepLog, leader.lastPosition());
+    }
+
+    private void warnPeriodically(String message) {
+        if (loop.getNanoTime() - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+            lastWarningNanos = loop.getNanoTime();
+            LOG.warn("log node [{}] {}", context.node().name(), message);
+        }
+    }
+}

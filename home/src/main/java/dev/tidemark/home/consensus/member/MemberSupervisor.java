@@ -1,0 +1,526 @@
+package dev.tidemark.home.consensus.member;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
+import dev.tidemark.core.config.RecoveryOverride;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.runtime.StateFile.CorruptFileException;
+import dev.tidemark.core.runtime.UnreadableFileException;
+import dev.tidemark.home.consensus.CheckpointDownload.InsufficientSpaceException;
+import dev.tidemark.home.consensus.Floors;
+import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.consensus.MemberId;
+import dev.tidemark.home.consensus.MemberIdentity;
+import dev.tidemark.home.consensus.MemberIdentity.Group;
+import dev.tidemark.home.consensus.MemberIncarnations;
+import dev.tidemark.home.consensus.MemberStatus;
+import dev.tidemark.home.consensus.MemberWitness;
+import dev.tidemark.home.consensus.MemberWitness.Promises;
+import dev.tidemark.home.consensus.StateMachineDriver;
+import dev.tidemark.home.consensus.StatusRound;
+import dev.tidemark.home.consensus.TermSkip;
+import dev.tidemark.home.consensus.ratis.LogRetention;
+import dev.tidemark.home.consensus.ratis.LogStorage;
+import dev.tidemark.home.consensus.ratis.RatisMember;
+import dev.tidemark.protocol.home.BootstrapRequest;
+import dev.tidemark.transport.Acknowledgement;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of this node's member: it opens the disk, carries out the decisions of {@link LogRecovery}, installs
+ * checkpoints, and starts again after a failure. Every change of identity or state happens while no server runs, so
+ * that a crash in between leaves what an ordinary start handles.
+ *
+ * <p>Confined to the context's loop, which it blocks. The getters are thread-safe.
+ */
+final class MemberSupervisor implements LogRecovery.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+    private static final Duration PURGE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CONFLICT_REPORT_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    /** After this time without a check, the loop hangs, as it does with its disk, and the last result is obsolete. */
+    private static final Duration MAX_CHECK_AGE = Duration.ofSeconds(5);
+
+    private final RoleContext context;
+    private final Counter failureCounter;
+    private final LogStorage storage;
+    private final MemberIncarnations incarnations;
+    private final StateMachineDriver driver;
+    private final EventLoop downloadLoop;
+    private final CheckpointReceiver checkpointReceiver;
+    private final LogRetention retention;
+    private final MemberWitness witness;
+    private final LeaderMaintenance leaderMaintenance;
+
+    /** At most one of these two is set. With neither, the node cannot report its status. */
+    private volatile @Nullable RatisMember member;
+
+    private volatile @Nullable MemberIdentity emptyIdentity;
+    private volatile boolean recovered;
+    private volatile boolean following;
+    private volatile boolean closed;
+    private volatile long lastCheckNanos;
+    private @Nullable LogRecovery recovery;
+    private EventLoop.@Nullable Timer reopenTimer;
+    private @Nullable CompletableFuture<StatusRound> finalRound;
+    private @Nullable ReadErrorMonitor readErrorMonitor;
+
+    /** The corruption that the state has reported, until the identity records it. */
+    private @Nullable String unsavedDamage;
+
+    private LogPosition catchUpTarget = LogPosition.NONE;
+    private boolean forced;
+
+    /** See {@link BootstrapRequest#firstHistory}. */
+    private boolean firstHistory;
+
+    private long nextConflictReportNanos = System.nanoTime();
+
+    MemberSupervisor(
+            RoleContext context,
+            LogStorage storage,
+            MemberIncarnations incarnations,
+            StateMachineDriver driver,
+            EventLoop downloadLoop) {
+        this.context = context;
+        failureCounter = context.metrics().counter("tidemark.raft.failures");
+        this.storage = storage;
+        this.incarnations = incarnations;
+        this.driver = driver;
+        this.downloadLoop = downloadLoop;
+        this.checkpointReceiver = new CheckpointReceiver(context, driver);
+        this.witness = new MemberWitness(context.settings());
+        this.retention = LogRetention.fromSettings(context.settings());
+        this.leaderMaintenance = new LeaderMaintenance(context, driver, incarnations);
+        this.forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
+    }
+
+    void startSupervision() {
+        runStep(() -> {
+            IOUtils.rm(getDownloadDirectory());
+            openDisk();
+        });
+        context.loop().schedulePeriodically(CHECK_INTERVAL, () -> runStep(this::checkMember));
+        context.loop().schedulePeriodically(PURGE_INTERVAL, () -> runStep(this::maintainFiles));
+    }
+
+    Optional<RatisMember> findMember() {
+        return Optional.ofNullable(member);
+    }
+
+    Optional<MemberStatus> findStatus() {
+        try {
+            return findMember()
+                    .map(RatisMember::getStatus)
+                    .or(() -> Optional.ofNullable(emptyIdentity).map(MemberStatus::ofEmpty));
+        } catch (IllegalStateException | IllegalArgumentException e) {
+            // The server closed its log during the call.
+            return Optional.empty();
+        }
+    }
+
+    boolean isRecovered() {
+        return recovered && following && System.nanoTime() - lastCheckNanos < MAX_CHECK_AGE.toNanos();
+    }
+
+    boolean hasLeftGroup(String node) {
+        return leaderMaintenance.hasLeftGroup(node);
+    }
+
+    boolean isFailoverDelayed() {
+        return leaderMaintenance.isFailoverDelayed();
+    }
+
+    boolean isEveryFollowerBlocked() {
+        return leaderMaintenance.isEveryFollowerBlocked();
+    }
+
+    void rejoinAsEmpty(String reason) {
+        runStep(() -> {
+            unsavedDamage = reason;
+            openDisk();
+        });
+    }
+
+    CompletableFuture<Acknowledgement> bootstrapGroup(BootstrapRequest request) {
+        return StatusRound.pollWithoutIncarnations(context)
+                .thenApplyAsync(
+                        round -> {
+                            Group group = GroupBootstrap.createGroup(context, round);
+                            MemberIdentity identity = emptyIdentity;
+                            if (identity != null && group.founders().contains(identity.id())) {
+                                firstHistory = request.firstHistory();
+                                foundGroup(group);
+                            }
+                            if (findMember()
+                                    .filter(current ->
+                                            group.equals(current.getIdentity().group()))
+                                    .isEmpty()) {
+                                throw ApiException.unavailable("log node ["
+                                        + context.node().name() + "] has not started the new group; see its log");
+                            }
+                            return new Acknowledgement();
+                        },
+                        context.loop());
+    }
+
+    void closeMember() {
+        findMember().ifPresent(leaderMaintenance::transferLeadership);
+        closed = true;
+        stopRecovery();
+        stopServer();
+    }
+
+    @Override
+    public void foundGroup(Group group) {
+        runStep(() -> {
+            MemberId id = Objects.requireNonNull(emptyIdentity).id();
+            stopServer();
+            LOG.info("founding group {} with the members {}", group.id(), group.founders());
+            storage.writeIdentity(MemberIdentity.ofMember(id, group));
+            openDisk();
+        });
+    }
+
+    @Override
+    public void joinGroup(MemberIdentity identity, boolean keepLog, LogPosition leaderPosition) {
+        runStep(() -> {
+            stopServer();
+            LOG.info("rejoining as member {}, {} its log", identity.id(), keepLog ? "with" : "without");
+            if (!keepLog) {
+                storage.deleteLog();
+                driver.clearState();
+            }
+            storage.writeIdentity(identity);
+            forced = false;
+            catchUpTarget = leaderPosition;
+            witness.startRecording(
+                    identity, incarnations.getNumber(context.node().name()), Floors.NONE);
+            startServer(identity).admitMember(Floors.NONE);
+        });
+    }
+
+    @Override
+    public void resumeMember(long incarnation, Floors floors) {
+        RatisMember current = Objects.requireNonNull(member);
+        if (current.findHistoryConflict().isPresent()) {
+            return;
+        }
+        LOG.info("member {} resumes with {}", current.getIdentity().id(), floors);
+        forced = false;
+        catchUpTarget = floors.log();
+        runStep(() -> {
+            if (current.getFloors() == null) {
+                witness.startRecording(current.getIdentity(), incarnation, floors);
+            }
+            current.admitMember(floors);
+        });
+    }
+
+    /** Starts from the disk alone, like a new process. */
+    private void openDisk() throws IOException {
+        stopRecovery();
+        stopServer();
+        recovered = false;
+        boolean damaged = unsavedDamage != null || storage.isMarkedDamaged();
+        incarnations.loadNumbers(damaged);
+        if (!damaged) {
+            // A state that cannot be opened has no durable position, against which the log would look corrupt.
+            driver.maybeReopenState();
+        }
+        MemberIdentity identity = loadIdentity();
+        if (identity.group() == null) {
+            emptyIdentity = identity;
+        } else {
+            // The first epoch of a new group then counts as a possible rollback, because regions may hold an earlier
+            // history.
+            boolean mayReplaceHistory = !firstHistory
+                    && identity.group().founders().getFirst().equals(identity.id())
+                    && storage.isTermFileMissing(identity.group());
+            if (forced || mayReplaceHistory) {
+                storage.skipAbandonedTerms(identity.group());
+            }
+            startServer(identity);
+        }
+        readErrorMonitor = null;
+        Promises promises = witness.findPromises(identity).orElse(null);
+        // A disk from before the last reboot has a lower number than the witness. A restored one has none, and starts
+        // anew.
+        if (promises != null && incarnations.getNumber(context.node().name()) > 0) {
+            incarnations.raiseNumbers(Map.of(context.node().name(), promises.incarnation()));
+        }
+        recovery = LogRecovery.startRounds(context, incarnations, forced, promises, TermSkip::computeTerm, this);
+    }
+
+    private MemberIdentity loadIdentity() throws IOException {
+        String node = context.node().name();
+        if (unsavedDamage != null) {
+            markDamaged(unsavedDamage);
+            unsavedDamage = null;
+        }
+        Optional<MemberIdentity> stored = storage.readIdentity(driver.getDurablePosition());
+        if (stored.isPresent() && stored.get().id().node().equals(node)) {
+            return stored.get();
+        }
+        MemberIdentity identity = new MemberIdentity(MemberId.generateId(node, context.random()), null, null);
+        if (stored.isPresent()) {
+            // The directory is a copy of another node's, which is as good as an old disk of this node.
+            MemberId id = storage.findConfiguredId(node).orElse(identity.id());
+            identity = new MemberIdentity(id, stored.get().group(), stored.get().damage());
+            // The operator has accepted the loss of the entries that no remaining disk holds.
+            witness.deletePromises();
+            if (identity.group() != null) {
+                storage.skipAbandonedTerms(identity.group());
+            }
+        }
+        storage.writeIdentity(identity);
+        return identity;
+    }
+
+    /** No server may be running. */
+    private void markDamaged(String reason) {
+        String node = context.node().name();
+        storage.writeIdentity(new MemberIdentity(MemberId.generateId(node, context.random()), null, reason));
+        LOG.error("log node [{}] will discard its data once a leader can replace it: {}", node, reason);
+    }
+
+    private RatisMember startServer(MemberIdentity identity) throws IOException {
+        RatisMember started = new RatisMember(context, identity, storage, driver, witness, this::fetchCheckpoint);
+        try {
+            started.startServer();
+        } catch (IOException | RuntimeException e) {
+            started.closeServer();
+            throw new IOException("cannot start the Raft server: " + Futures.unwrapFailure(e), e);
+        }
+        member = started;
+        return started;
+    }
+
+    private void stopServer() {
+        RatisMember stopped = member;
+        member = null;
+        emptyIdentity = null;
+        following = false;
+        finalRound = null;
+        if (reopenTimer != null) {
+            reopenTimer.cancel();
+        }
+        if (stopped != null) {
+            // The close can take seconds, in which the pending writes can already be resent to the next leader.
+            driver.endLeadership(driver.getLeaderTerm());
+            stopped.closeServer();
+        }
+        driver.endLeadership(driver.getLeaderTerm());
+        driver.deliverLeadershipLoss();
+    }
+
+    private void stopRecovery() {
+        if (recovery != null) {
+            recovery.stopRounds();
+            recovery = null;
+        }
+    }
+
+    private void checkMember() throws IOException {
+        RatisMember current = member;
+        if (current == null) {
+            return;
+        }
+        Optional<String> failure = current.findFailure().or(driver::findIoError);
+        if (failure.isPresent()) {
+            throw new IOException(failure.get());
+        }
+        driver.findHistoryConflict().ifPresent(current::excludeFromGroup);
+        Optional<String> conflict = current.findHistoryConflict();
+        if (conflict.isPresent()) {
+            reportConflict(conflict.get());
+            return;
+        }
+        if (following != current.pollCurrent()) {
+            following = !following;
+            LOG.info(
+                    "the log is {} at {}",
+                    following ? "current" : "behind its leader, or has none,",
+                    driver.getAppliedPosition());
+        }
+        lastCheckNanos = System.nanoTime();
+        if (!recovered
+                && following
+                && current.getFloors() != null
+                && current.findLeader().isPresent()
+                && current.listStableMembers().contains(current.getIdentity().id())
+                && driver.getAppliedPosition().compareTo(catchUpTarget) >= 0
+                && pollFinalRound(current)) {
+            LOG.info("member {} has recovered at {}", current.getIdentity().id(), driver.getAppliedPosition());
+            recovered = true;
+            driver.reportRecovery();
+            stopRecovery();
+        }
+        current.maybeCampaign();
+        leaderMaintenance.checkLeadership(current);
+    }
+
+    private void reportConflict(String conflict) {
+        following = false;
+        driver.endLeadership(driver.getLeaderTerm());
+        if (System.nanoTime() - nextConflictReportNanos >= 0) {
+            nextConflictReportNanos = System.nanoTime() + CONFLICT_REPORT_INTERVAL.toNanos();
+            LOG.error(
+                    "log node [{}] holds another history than the leader, and stays out of the group: {}. Stop it and move"
+                            + " its data directory away to make it join",
+                    context.node().name(),
+                    conflict);
+        }
+    }
+
+    /**
+     * Returns whether a majority has answered since {@code current} became a member. Before that, another node could take
+     * an incarnation number without storing it here.
+     */
+    private boolean pollFinalRound(RatisMember current) {
+        if (finalRound != null && !finalRound.isDone()) {
+            return false;
+        }
+        List<MemberId> members = current.listStableMembers();
+        if (finalRound != null && finalRound.join().hasActiveMajority(members)) {
+            return true;
+        }
+        finalRound = StatusRound.pollNodes(
+                context, incarnations, members.stream().map(MemberId::node).toList());
+        return false;
+    }
+
+    private void maintainFiles() throws IOException {
+        RatisMember current = member;
+        if (current == null) {
+            return;
+        }
+        storage.checkTermFile(Objects.requireNonNull(current.getIdentity().group()));
+        try {
+            current.purgeLog(retention);
+        } catch (IllegalStateException | IllegalArgumentException e) {
+            // Ratis closes its log on a write error, at any moment.
+            throw new IOException(current.findFailure().orElseThrow(() -> e), e);
+        }
+    }
+
+    /** Runs on a Ratis thread. */
+    private <T> CompletableFuture<T> fetchCheckpoint(RatisMember requester, String leaderNode, long purgedIndex) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Group group = Objects.requireNonNull(requester.getIdentity().group());
+        downloadLoop.execute(() -> {
+            try {
+                checkpointReceiver.receiveCheckpoint(
+                        group.id(), leaderNode, getDownloadDirectory(), () -> !requester.equals(member));
+                context.loop().execute(() -> runStep(() -> restartAfter(requester, this::installCheckpoint)));
+            } catch (IOException e) {
+                if (e instanceof InsufficientSpaceException shortage
+                        && driver.getStoredBytes() > Math.max(0, shortage.missingBytes)) {
+                    context.loop().execute(() -> runStep(() -> discardObsoleteState(requester, group, purgedIndex)));
+                }
+                downloadLoop.schedule(RETRY_DELAY, () -> result.completeExceptionally(e));
+            }
+        });
+        return result;
+    }
+
+    private void installCheckpoint() throws IOException {
+        driver.installCheckpoint(getDownloadDirectory());
+        IOUtils.rm(getDownloadDirectory());
+        LOG.info("installed a checkpoint at {}", driver.getAppliedPosition());
+    }
+
+    /** If this node lacks the committed entry at {@code purgedIndex}, a majority without it has synced all of its entries. */
+    private void discardObsoleteState(RatisMember requester, Group group, long purgedIndex) throws IOException {
+        if (requester.getSyncedIndex() < purgedIndex) {
+            restartAfter(requester, () -> {
+                LOG.warn(
+                        "deleting the obsolete state at {}, to make room for a checkpoint",
+                        driver.getAppliedPosition());
+                storage.deleteSegments(group);
+                driver.clearState();
+            });
+        }
+    }
+
+    /** Runs {@code change} without a server. The member needs no recovery, because this process has recorded its promises. */
+    private void restartAfter(RatisMember requester, IORunnable change) throws IOException {
+        Floors initialFloors = requester.getFloors();
+        if (requester.equals(member) && initialFloors != null) {
+            stopServer();
+            // Ratis continues after it has failed to store its term, so its files may lack a promise.
+            Promises promises = witness.findPromises(requester.getIdentity()).orElseThrow();
+            change.run();
+            startServer(requester.getIdentity())
+                    .admitMember(initialFloors.raiseTo(promises.floors().term(), promises.confirmedLog()));
+        }
+    }
+
+    private Path getDownloadDirectory() {
+        return storage.getCheckpointDirectory().resolve("incoming");
+    }
+
+    /** Handles every disk failure alike: the node leaves Raft, and starts again from its disk. */
+    private void runStep(IORunnable step) {
+        if (closed) {
+            return;
+        }
+        try {
+            step.run();
+        } catch (CorruptFileException e) {
+            discardData(e);
+        } catch (IOException | UncheckedIOException e) {
+            LOG.error("the log in {} failed, and is reopened: {}", storage.getRatisDirectory(), e.getMessage());
+            failureCounter.increment();
+            scheduleReopen(RETRY_DELAY);
+            if (e instanceof UnreadableFileException readError) {
+                maybeDiscardData(readError);
+            } else {
+                readErrorMonitor = null;
+            }
+        }
+    }
+
+    /** If the identity cannot be written, the whole disk may be failing, so the next attempt verifies the files again. */
+    private void discardData(UncheckedIOException cause) {
+        scheduleReopen(Duration.ZERO);
+        runStep(() -> markDamaged(String.valueOf(cause.getMessage())));
+    }
+
+    private void maybeDiscardData(UnreadableFileException cause) {
+        ReadErrorMonitor monitor = Objects.requireNonNullElseGet(readErrorMonitor, ReadErrorMonitor::new);
+        readErrorMonitor = monitor;
+        var _ = StatusRound.pollWithoutIncarnations(context)
+                .thenAccept(round -> context.loop().execute(() -> {
+                    if (monitor.equals(readErrorMonitor)
+                            && monitor.pollDiscardable(round, context.loop().getNanoTime())) {
+                        readErrorMonitor = null;
+                        discardData(cause);
+                    }
+                }));
+    }
+
+    private void scheduleReopen(Duration delay) {
+        stopRecovery();
+        stopServer();
+        recovered = false;
+        reopenTimer = context.loop().schedule(delay, () -> runStep(this::openDisk));
+    }
+}

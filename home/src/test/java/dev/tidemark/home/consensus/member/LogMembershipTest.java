@@ -1,0 +1,203 @@
+package dev.tidemark.home.consensus.member;
+
+import static dev.tidemark.home.consensus.member.LogCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.home.consensus.MemberId;
+import dev.tidemark.home.consensus.MemberIdentity;
+import dev.tidemark.home.consensus.MemberStatus;
+import dev.tidemark.home.consensus.member.LogCluster.Node;
+import dev.tidemark.home.consensus.ratis.LogStorage;
+import dev.tidemark.home.consensus.ratis.RestoredGroup;
+import dev.tidemark.transport.Lane;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class LogMembershipTest {
+    @Test
+    void followsTheTopologyWhenANodeIsAddedAndTheLeaderIsRemoved(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(100, 8);
+
+            cluster.addNodeSpec("log3");
+            publishTopology(cluster, 1);
+            cluster.startAll();
+            cluster.assertConverged();
+
+            String removed = cluster.awaitLeader().name();
+            cluster.removeNodeSpec(removed);
+            publishTopology(cluster, 2);
+            List<String> remaining = cluster.getTopology().listLogNodes();
+            await().untilAsserted(() -> assertThat(remaining)
+                    .allMatch(name -> cluster.getStatus(name).listMemberNodes().equals(remaining)));
+
+            // Two of the three remaining nodes are a majority, and a restart needs no answer from the removed one.
+            cluster.killNode(removed);
+            cluster.killNode(remaining.getFirst());
+            cluster.assertConverged();
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void admitsAnotherMemberAfterAJoiningOneHasDied(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            cluster.addNodeSpec("log3");
+            RaftPortProxy joiningPort = cluster.getProxy("log3");
+            joiningPort.limitRate(1);
+            publishTopology(cluster, 1);
+            cluster.startNode("log3");
+            await().until(() -> joiningPort.getByteCount() > 0);
+            cluster.killNode("log3");
+            cluster.removeNodeSpec("log3");
+            cluster.addNodeSpec("log4");
+            publishTopology(cluster, 2);
+            LogCluster.Node replacement = cluster.startNode("log4");
+            // Ratis notices the dead member by itself only while the log is idle.
+            await().pollInterval(Duration.ofMillis(50)).until(() -> {
+                cluster.writeValues(1, 8);
+                return replacement.log().isRecovered();
+            });
+        }
+    }
+
+    @Test
+    void abortsAnAdmissionOnlyForAReplacementOrAfterTheRemovalOfItsNode() {
+        MemberId member = new MemberId("a", "1");
+        List<MemberId> members = List.of(member);
+        List<MemberId> enlarged = List.of(member, new MemberId("b", "1"));
+        List<MemberId> replaced = List.of(new MemberId("a", "2"));
+        List<String> logNodes = List.of("a", "b", "c");
+        assertThat(MembershipPlanner.shouldAbortChange(members, enlarged, replaced, logNodes))
+                .isTrue();
+        assertThat(MembershipPlanner.shouldAbortChange(members, enlarged, members, List.of("a")))
+                .isTrue();
+        assertThat(MembershipPlanner.shouldAbortChange(members, enlarged, members, logNodes))
+                .isFalse();
+        assertThat(MembershipPlanner.shouldAbortChange(members, replaced, enlarged, logNodes))
+                .isFalse();
+        assertThat(MembershipPlanner.shouldAbortChange(
+                        members, enlarged, List.of(member, new MemberId("c", "1")), logNodes))
+                .isFalse();
+    }
+
+    @Test
+    void stopsTheGroupThatAnAddedNodeHasFounded(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            cluster.startAll();
+            NodeSpec originalNode = cluster.getTopology().getNode("log0");
+            cluster.removeNodeSpec("log0");
+            cluster.addNodeSpec("log1");
+            cluster.startAll();
+            Topology extended = new Topology(
+                    "home", List.of(originalNode, cluster.getTopology().getNode("log1")));
+            cluster.getNode("log0")
+                    .context()
+                    .membership()
+                    .offerSnapshot(new Membership.Snapshot(1, History.EMPTY, extended));
+            await().until(() -> cluster.getNode("log1").state().ledTerm == 0
+                    && cluster.getStatus("log1").activity() == MemberStatus.Activity.INACTIVE);
+            assertThat(cluster.awaitLeader().name()).isEqualTo("log0");
+        }
+    }
+
+    @Test
+    void excludesARestoredNodeOnlyIfItWasNoMemberOfTheUnknownLeadersGroup(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            ListStateMachine state =
+                    new ListStateMachine(cluster.getDirectory("log0").resolve("state"));
+            state.applyEntry(RestoredGroup.POSITION, new byte[0]);
+            state.requestFlush();
+            new RestoredGroup(new UUID(1, 2), cluster.getTopology())
+                    .writeMemberFiles("log0", cluster.getLogDirectory("log0"));
+            cluster.startAll();
+
+            assertThat(pollAsUnknownLeader(cluster.getNode("log0"), List.of("log0", "log9")))
+                    .isNotEqualTo(MemberStatus.Activity.INACTIVE);
+            assertThat(pollAsUnknownLeader(cluster.getNode("log0"), List.of("log9")))
+                    .isEqualTo(MemberStatus.Activity.INACTIVE);
+        }
+    }
+
+    private static MemberStatus.Activity pollAsUnknownLeader(Node node, List<String> memberNodes) {
+        MemberId id = new MemberId("log9", "1");
+        MemberIdentity leader = MemberIdentity.ofMember(id, new MemberIdentity.Group(new UUID(3, 4), List.of(id)));
+        var request = new MemberStatus.MemberStatusRequest(Map.of(), leader, memberNodes);
+        var endpoint = node.context().endpoint();
+        return endpoint.call(endpoint.getAddress(), Lane.CONTROL, request, Duration.ofMinutes(1))
+                .join()
+                .status()
+                .activity();
+    }
+
+    @Test
+    void admitsARebootedNodeWithALaterTermWhileAnotherIsDead(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 5)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            MemberIdentity.Group group =
+                    Objects.requireNonNull(cluster.getStatus("log0").identity().group());
+            List<String> followers = cluster.listFollowers();
+            cluster.killNode(followers.getFirst());
+            cluster.killNode(followers.getLast());
+            new LogStorage(cluster.getLogDirectory(followers.getFirst())).skipAbandonedTerms(group);
+
+            await().until(cluster.startNode(followers.getFirst()).log()::isRecovered);
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void survivesARestartOfEveryNodeAsSoonAsADrainedNodeHasLeftTheGroup(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 4)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            String drained = cluster.listFollowers().getFirst();
+            assertThat(cluster.awaitLeader().log().hasLeftGroup(drained)).isFalse();
+
+            publishTopology(
+                    cluster,
+                    1,
+                    new Topology("home", cluster.getTopology().nodes(), Map.of(drained, NodeState.DRAINED), Map.of()));
+            await().until(() -> cluster.awaitLeader().log().hasLeftGroup(drained));
+            cluster.killAll();
+            cluster.removeNodeSpec(drained);
+
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
+    private static void publishTopology(LogCluster cluster, long seqNo) {
+        publishTopology(cluster, seqNo, cluster.getTopology());
+    }
+
+    private static void publishTopology(LogCluster cluster, long seqNo, Topology topology) {
+        for (Node node : cluster.listNodes()) {
+            node.context()
+                    .membership()
+                    .observeCatalog(Catalog.create(seqNo, History.EMPTY, topology, List.of(), Settings.DEFAULTS));
+        }
+    }
+}
