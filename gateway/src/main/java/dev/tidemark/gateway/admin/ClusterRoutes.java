@@ -85,7 +85,7 @@ public final class ClusterRoutes {
         return body;
     }
 
-    /** Without a leader, the commit position and the other regions are unknown, and are not reported. */
+    /** Without a leader, the commit position, the WAN bytes and the other regions are unknown, and are not reported. */
     private ObjectNode formatLocalView() {
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
@@ -93,8 +93,11 @@ public final class ClusterRoutes {
                 .putNull("leader")
                 .putNull("committed_seq_no");
         ObjectNode regions = body.putObject("regions");
-        reader.findRegionStatus()
-                .ifPresent(status -> putRegion(regions.putObject(status.region()), describeLocalRegion(status)));
+        reader.findRegionStatus().ifPresent(status -> {
+            ObjectNode region = regions.putObject(status.region());
+            putRegion(region, describeLocalRegion(status));
+            region.putObject("wan_bytes").putNull("live").putNull("bulk");
+        });
         return body;
     }
 
@@ -107,8 +110,8 @@ public final class ClusterRoutes {
                 status.lagMs(),
                 status.generations(),
                 link.gapCount(),
-                link.liveWanBytes(),
-                link.bulkWanBytes(),
+                0,
+                0,
                 link.historyMismatch());
     }
 

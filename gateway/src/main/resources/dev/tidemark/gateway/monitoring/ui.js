@@ -1,7 +1,7 @@
 // @ts-check
 /**
  * @typedef {{state: string, parent: ?string, watermark: number, lag_ms: ?number, history_mismatch: boolean,
- *     generations: Record<string, number>, wan_bytes: {live: number, bulk: number}}} Region
+ *     generations: Record<string, number>, wan_bytes: {live: ?number, bulk: ?number}}} Region
  * @typedef {{home: string, leader: ?string, committed_seq_no: ?number, regions: Record<string, Region>}} Replication
  * @typedef {{timeMs: number, replication: Replication}} Sample
  * @typedef {{region: string, status: string, problems: string[]}} Health

@@ -35,6 +35,7 @@ final class RegionMonitor {
     private final Duration unreachableTimeout;
     private final Map<String, Map<String, Report>> reportsByRegion = new HashMap<>();
     private final Map<String, Map<ShardId, ShardPosition>> shardPositionsByRegion = new HashMap<>();
+    private final Map<String, WanByteCounter> wanBytesByRegion = new HashMap<>();
 
     RegionMonitor(EventLoop loop) {
         this.loop = loop;
@@ -50,9 +51,18 @@ final class RegionMonitor {
     }
 
     void addReport(RegionStatus status) {
-        reportsByRegion
+        Report previous = reportsByRegion
                 .computeIfAbsent(status.region(), _ -> new LinkedHashMap<>())
                 .put(status.relayNode(), new Report(status, loop.getNanoTime()));
+        if (previous != null) {
+            wanBytesByRegion.put(
+                    status.region(),
+                    getWanBytes(status.region()).addIncrease(previous.status().link(), status.link()));
+        }
+    }
+
+    private WanByteCounter getWanBytes(String region) {
+        return wanBytesByRegion.getOrDefault(region, WanByteCounter.ZERO);
     }
 
     /** At the start of a term every region counts as reachable, because its reports may be on their way. */
@@ -166,12 +176,8 @@ final class RegionMonitor {
                 lagMs,
                 newest.generations(),
                 gapCounts.get(gapCounts.size() / 2),
-                reports.stream()
-                        .mapToLong(report -> report.status().link().liveWanBytes())
-                        .sum(),
-                reports.stream()
-                        .mapToLong(report -> report.status().link().bulkWanBytes())
-                        .sum(),
+                getWanBytes(region).liveBytes(),
+                getWanBytes(region).bulkBytes(),
                 newest.link().historyMismatch());
     }
 

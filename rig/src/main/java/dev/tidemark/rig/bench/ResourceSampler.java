@@ -92,8 +92,7 @@ final class ResourceSampler {
         for (Map.Entry<String, JsonNode> region : replication.path("regions").properties()) {
             region.getValue().path("wan_bytes").forEachEntry((lane, bytes) -> {
                 String name = Series.WAN + region.getKey() + "/" + lane;
-                // A new leader that has no report yet says 0; counting from there would count all bytes again.
-                if (bytes.asLong(0) > 0 || !lastValues.containsKey(name)) {
+                if (bytes.isNumber()) {
                     recordIncrease(lastValues, name, name, bytes.asLong(0), runTime);
                 }
             });
