@@ -65,6 +65,7 @@ public final class SimulatedChannel {
     private final Map<String, MeterRegistry> relayMetrics = new TreeMap<>();
     private final Map<String, Membership> relayMemberships = new TreeMap<>();
     private Duration diskLatency = Duration.ofMillis(2);
+    private final Map<String, Duration> diskLatencies = new TreeMap<>();
     private final Map<String, Duration> frameDelays = new TreeMap<>();
     private final Map<String, ShapedLink> localLinks = new TreeMap<>();
 
@@ -89,6 +90,7 @@ public final class SimulatedChannel {
         topology = new Topology("home", nodes);
         simulation = new Simulation(seed);
         network = new SimulatedNetwork(simulation, topology);
+        network.setPayloadSizer(SimulatedChannel::getPayloadBytes);
         history = new TestHistory(topology, seed, (1L << 31) - 500);
     }
 
@@ -103,11 +105,15 @@ public final class SimulatedChannel {
     }
 
     private ShapedLink createLink(double megabitsPerSecond) {
-        return new ShapedLink(simulation, megabitsPerSecond, payload -> switch (payload) {
+        return new ShapedLink(simulation, megabitsPerSecond, SimulatedChannel::getPayloadBytes);
+    }
+
+    private static int getPayloadBytes(Object payload) {
+        return switch (payload) {
             case Frame frame -> frame.batch().payload().length;
             case TimedChunk timed -> timed.chunk().payload().length;
             default -> 0;
-        });
+        };
     }
 
     /** Starts every log node and relay, and waits until the relays are current. */
@@ -211,6 +217,10 @@ public final class SimulatedChannel {
         diskLatency = latency;
     }
 
+    public void setDiskLatency(String node, Duration latency) {
+        diskLatencies.put(node, latency);
+    }
+
     public void setReplayFloor(long seqNo) {
         replayFloorSeqNo = seqNo;
     }
@@ -309,7 +319,8 @@ public final class SimulatedChannel {
     }
 
     private Executor createDiskExecutor(RoleContext context) {
-        return task -> context.loop().schedule(diskLatency, task);
+        return task -> context.loop()
+                .schedule(diskLatencies.getOrDefault(context.node().name(), diskLatency), task);
     }
 
     private static NodeSpec createNode(String region, String suffix, Role role) {

@@ -30,6 +30,8 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Connects simulated processes, with delay, reordering, duplication, loss and partitions. Not thread-safe. */
 public final class SimulatedNetwork {
@@ -41,6 +43,31 @@ public final class SimulatedNetwork {
         public static final MessageFaults NONE = new MessageFaults(0, 0, 0);
     }
 
+    /** One direction of a slow node's network interface. Messages without a payload pass its queue, as on their own connection. */
+    private final class InterfaceQueue {
+        private final long delayNanos;
+        private final double megabitsPerSecond;
+        private long idleAtNanos;
+
+        InterfaceQueue(Duration delay, double megabitsPerSecond) {
+            this.delayNanos = delay.toNanos();
+            this.megabitsPerSecond = megabitsPerSecond;
+        }
+
+        /** Returns the time that a message with {@code payloadBytes} takes. */
+        long enqueueMessage(int payloadBytes) {
+            if (payloadBytes == 0) {
+                return delayNanos;
+            }
+            long nowNanos = simulation.getNanoTime();
+            idleAtNanos = Math.max(idleAtNanos, nowNanos) + (long) (payloadBytes * 8e3 / megabitsPerSecond);
+            return idleAtNanos - nowNanos + delayNanos;
+        }
+    }
+
+    private final Map<String, InterfaceQueue> sendQueues = new HashMap<>();
+    private final Map<String, InterfaceQueue> receiveQueues = new HashMap<>();
+    private ToIntFunction<Object> payloadSizer = _ -> 0;
     private final Simulation simulation;
     private final Topology topology;
     private final Map<String, String> regionsByNode = new HashMap<>();
@@ -89,6 +116,22 @@ public final class SimulatedNetwork {
         wanDelayNanos = delay.toNanos();
     }
 
+    /** {@code payloadSizer} returns the bytes of the records in a message or response. */
+    public void setPayloadSizer(ToIntFunction<Object> payloadSizer) {
+        this.payloadSizer = payloadSizer;
+    }
+
+    /** Delays and limits what {@code node} exchanges with other nodes, in each direction. */
+    public void limitInterface(String node, Duration delay, double megabitsPerSecond) {
+        sendQueues.put(node, new InterfaceQueue(delay, megabitsPerSecond));
+        receiveQueues.put(node, new InterfaceQueue(delay, megabitsPerSecond));
+    }
+
+    public void restoreInterface(String node) {
+        sendQueues.remove(node);
+        receiveQueues.remove(node);
+    }
+
     /** Lets a paused or partitioned node count as responsive, so that only the timeouts of the roles detect it. */
     public void disableHeartbeats() {
         detectsSilence = false;
@@ -113,7 +156,8 @@ public final class SimulatedNetwork {
     }
 
     /** Runs {@code arrival} after the route's delay, or {@code onLoss} if a hop loses the message. */
-    private void transmit(String source, Address destination, Runnable arrival, Runnable onLoss) {
+    private void transmit(
+            String source, Address destination, @Nullable Object payload, Runnable arrival, Runnable onLoss) {
         List<String> hops = new ArrayList<>(destination.via());
         hops.add(destination.node());
         long delayNanos = 0;
@@ -127,12 +171,20 @@ public final class SimulatedNetwork {
             }
             boolean sameRegion = regionsByNode.getOrDefault(previous, "").equals(regionsByNode.get(hop));
             delayNanos += sameRegion ? LOCAL_DELAY_NANOS : wanDelayNanos;
+            if (!previous.equals(hop)) {
+                delayNanos += passInterface(sendQueues.get(previous), payload)
+                        + passInterface(receiveQueues.get(hop), payload);
+            }
             if (drawEvent(faults.reorderRatio())) {
                 delayNanos += simulation.getRandom().nextLong(maxReorderDelayNanos);
             }
             previous = hop;
         }
         simulation.schedule(delayNanos, arrival);
+    }
+
+    private long passInterface(@Nullable InterfaceQueue queue, @Nullable Object payload) {
+        return queue == null ? 0 : queue.enqueueMessage(payload == null ? 0 : payloadSizer.applyAsInt(payload));
     }
 
     private boolean drawEvent(double ratio) {
@@ -190,6 +242,7 @@ public final class SimulatedNetwork {
                         transmit(
                                 destination.node(),
                                 getReplyAddress(destination),
+                                response,
                                 () -> loop.execute(completion),
                                 onLoss);
                     }),
@@ -251,6 +304,7 @@ public final class SimulatedNetwork {
             transmit(
                     address.node(),
                     destination,
+                    payload,
                     () -> {
                         SimulatedEndpoint receiver = endpoints.get(new Address(destination.node(), destination.role()));
                         Consumer<Delivery> handler =

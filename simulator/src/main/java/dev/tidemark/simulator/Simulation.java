@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A single-threaded, seeded scheduler with a virtual clock. The same seed and calls give the same run. */
 public final class Simulation {
+    private static final long TIME_SLICE_NANOS = Duration.ofMillis(3).toNanos();
+
     private final PriorityQueue<Event> futureEvents = new PriorityQueue<>();
 
     /** The events that were scheduled without a delay. They follow every future event that is due. */
@@ -143,7 +145,7 @@ public final class Simulation {
             if (current == null || (process != null && process.killed)) {
                 return;
             }
-            if (process != null && process.paused) {
+            if (process != null && (process.paused || process.descheduled)) {
                 process.deferredEvents.add(this);
                 return;
             }
@@ -162,6 +164,9 @@ public final class Simulation {
         private final List<Event> deferredEvents = new ArrayList<>();
         private boolean paused;
         private boolean killed;
+        private boolean descheduled;
+        private long maxSchedulingDelayNanos;
+        private boolean timeSliced;
 
         private ProcessLoop(String name, long clockOffset) {
             this.name = name;
@@ -200,6 +205,30 @@ public final class Simulation {
 
         public void resume() {
             paused = false;
+            releaseDeferredEvents();
+        }
+
+        /** Lets the process wait up to {@code maxDelay} for a CPU after each time slice. Zero ends that. */
+        public void setSchedulingDelay(Duration maxDelay) {
+            maxSchedulingDelayNanos = maxDelay.toNanos();
+            if (!timeSliced) {
+                endTimeSlice();
+            }
+        }
+
+        private void endTimeSlice() {
+            timeSliced = maxSchedulingDelayNanos > 0 && !killed;
+            descheduled = timeSliced;
+            if (timeSliced) {
+                Simulation.this.schedule(random.nextLong(maxSchedulingDelayNanos), () -> {
+                    descheduled = false;
+                    releaseDeferredEvents();
+                    Simulation.this.schedule(TIME_SLICE_NANOS, this::endTimeSlice);
+                });
+            }
+        }
+
+        private void releaseDeferredEvents() {
             deferredEvents.forEach(event -> addEvent(0, event));
             deferredEvents.clear();
         }

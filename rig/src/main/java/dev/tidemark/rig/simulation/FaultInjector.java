@@ -68,7 +68,7 @@ final class FaultInjector {
             case OLD_DISK -> diskFaults.restoreBackup(node);
             case CORRUPT_DISK -> diskFaults.corruptFiles(node);
             case FULL_DISK -> fillDisks(node.getDisks());
-            case SLOW_DISK -> slowDownDisk(node);
+            case SLOW_NODE -> slowDownNode(node);
             case NODE_PARTITION ->
                 addPartition(List.of(node), random.nextBoolean() ? cluster.listNodes() : List.of(selectNode()));
             case LINK_PARTITION ->
@@ -114,9 +114,9 @@ final class FaultInjector {
         scheduleUndo(1, () -> disks.setFull(false));
     }
 
-    private void slowDownDisk(SimulatedNode node) {
-        node.setSlowDisk(true);
-        scheduleUndo(2, () -> node.setSlowDisk(false));
+    private void slowDownNode(SimulatedNode node) {
+        scheduleUndo(
+                2, Scenario.selectElement(random, List.of(Slowdown.values())).applyTo(cluster, node));
     }
 
     private void addPartition(List<SimulatedNode> first, List<SimulatedNode> second) {

@@ -8,7 +8,8 @@ enum FaultKind {
     EMPTY_DISK,
     OLD_DISK,
     FULL_DISK,
-    SLOW_DISK,
+    /** One {@link Slowdown}. */
+    SLOW_NODE,
     CORRUPT_DISK,
     /** Isolates one node, or cuts it from one other, in one direction or both. */
     NODE_PARTITION,
