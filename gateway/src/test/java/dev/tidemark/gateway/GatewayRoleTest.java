@@ -367,6 +367,13 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         assertThat(fetchHealth()).isEqualTo("yellow");
     }
 
+    @Test
+    void healthNamesTheBootstrapAndNoUpgradeBeforeTheFirstCatalog() throws IOException {
+        assertThat(connection.execute("GET /_cluster/health", "").getText())
+                .contains("tidemark bootstrap")
+                .doesNotContain("upgrade_awaits");
+    }
+
     private String fetchHealth() throws IOException {
         return connection
                 .execute("GET /_cluster/health", "")

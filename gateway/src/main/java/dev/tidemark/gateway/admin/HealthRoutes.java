@@ -185,7 +185,14 @@ public final class HealthRoutes {
                 .put(
                         "active_shards_percent_as_number",
                         replicaCount == 0 ? 100.0 : 100.0 * shards.currentCount() / replicaCount);
-        health.problems().forEach(body.putArray("problems")::add);
+        ArrayNode problems = body.putArray("problems");
+        health.problems().forEach(problems::add);
+        boolean awaitsFirstCatalog = health.status() == Status.RED
+                && context.membership().getSnapshot().seqNo() == 0;
+        if (awaitsFirstCatalog) {
+            problems.add(
+                    "this node has received no catalog from home; if the cluster is new, run 'tidemark bootstrap'");
+        }
         ArrayNode warnings = body.putArray("warnings");
         context.endpoint().listExpiringCertificates().stream()
                 .map(CertificateExpiry::formatWarning)
@@ -193,7 +200,7 @@ public final class HealthRoutes {
         health.warnings().forEach(warnings::add);
         ClusterVersion clusterVersion = context.membership().getVersions().getRequiredVersion();
         body.put("cluster_version", clusterVersion.getLabel());
-        if (clusterVersion != ClusterVersion.LATEST) {
+        if (clusterVersion != ClusterVersion.LATEST && !awaitsFirstCatalog) {
             warnings.add("the cluster version stays " + clusterVersion.getLabel()
                     + " until every member has started with a build of version " + ClusterVersion.LATEST.getLabel()
                     + "; see [upgrade_awaits] in GET /_cluster/nodes");
