@@ -278,6 +278,8 @@ class BackupIT {
         assertThat(runCommand(1, "bootstrap", "--url", getUrl())).contains("already bootstrapped");
         checkMismatch(REMOTE, "books", lost);
         cluster.execute(HOME, "PUT", "/books", "{}");
+        assertThat(send(HOME, "PUT", "/books/_doc/early", "{}").describe()).contains("429", "resume-writes");
+        runCommand(0, "resume-writes", "--url", getUrl(), "--skip-exports");
         Map<String, Long> expected = new TreeMap<>();
         assertThat(putDocument(expected, "books", "new")).isGreaterThan(lost.watermark());
         checkRefusedFreshness("books");

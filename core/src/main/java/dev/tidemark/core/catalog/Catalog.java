@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterVersion the committed version; see {@link #supports}
  * @param writeHold null if home accepts writes. It needs no cluster version, because the backups of every release get it.
  * @param deletedIndexes those that can be restored, in the order of their deletion
+ * @param knownLossSeqNo another history that ends before this position has had its write hold, or the operator has declined one
  */
 public record Catalog(
         long seqNo,
@@ -29,7 +30,8 @@ public record Catalog(
         Settings settings,
         ClusterVersion clusterVersion,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WriteHold writeHold,
-        List<DeletedIndex> deletedIndexes) {
+        List<DeletedIndex> deletedIndexes,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long knownLossSeqNo) {
     /** The version of the files that hold a catalog: the document store, Raft entries, the channel's segments and the register. */
     public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, ClusterVersion.LATEST.getFormatVersion());
 
@@ -42,7 +44,7 @@ public record Catalog(
     /** Returns a catalog of the latest cluster version that has no predecessor. A successor comes from the {@code with} methods, which keep the other components. */
     public static Catalog create(
             long seqNo, History history, Topology topology, List<IndexMetadata> indexes, Settings settings) {
-        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST, null, List.of());
+        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST, null, List.of(), 0);
     }
 
     /** Returns the catalog before the first record. */
@@ -56,35 +58,120 @@ public record Catalog(
     }
 
     public Catalog withSeqNo(long newSeqNo) {
-        return new Catalog(newSeqNo, history, topology, indexes, settings, clusterVersion, writeHold, deletedIndexes);
+        return new Catalog(
+                newSeqNo,
+                history,
+                topology,
+                indexes,
+                settings,
+                clusterVersion,
+                writeHold,
+                deletedIndexes,
+                knownLossSeqNo);
     }
 
     public Catalog withHistory(History newHistory) {
-        return new Catalog(seqNo, newHistory, topology, indexes, settings, clusterVersion, writeHold, deletedIndexes);
+        return new Catalog(
+                seqNo,
+                newHistory,
+                topology,
+                indexes,
+                settings,
+                clusterVersion,
+                writeHold,
+                deletedIndexes,
+                knownLossSeqNo);
     }
 
     public Catalog withTopology(Topology newTopology) {
-        return new Catalog(seqNo, history, newTopology, indexes, settings, clusterVersion, writeHold, deletedIndexes);
+        return new Catalog(
+                seqNo,
+                history,
+                newTopology,
+                indexes,
+                settings,
+                clusterVersion,
+                writeHold,
+                deletedIndexes,
+                knownLossSeqNo);
     }
 
     public Catalog withIndexes(List<IndexMetadata> newIndexes) {
-        return new Catalog(seqNo, history, topology, newIndexes, settings, clusterVersion, writeHold, deletedIndexes);
+        return new Catalog(
+                seqNo,
+                history,
+                topology,
+                newIndexes,
+                settings,
+                clusterVersion,
+                writeHold,
+                deletedIndexes,
+                knownLossSeqNo);
     }
 
     public Catalog withSettings(Settings newSettings) {
-        return new Catalog(seqNo, history, topology, indexes, newSettings, clusterVersion, writeHold, deletedIndexes);
+        return new Catalog(
+                seqNo,
+                history,
+                topology,
+                indexes,
+                newSettings,
+                clusterVersion,
+                writeHold,
+                deletedIndexes,
+                knownLossSeqNo);
     }
 
     public Catalog withWriteHold(@Nullable WriteHold newWriteHold) {
-        return new Catalog(seqNo, history, topology, indexes, settings, clusterVersion, newWriteHold, deletedIndexes);
+        return new Catalog(
+                seqNo,
+                history,
+                topology,
+                indexes,
+                settings,
+                clusterVersion,
+                newWriteHold,
+                deletedIndexes,
+                knownLossSeqNo);
     }
 
     public Catalog withClusterVersion(ClusterVersion newClusterVersion) {
-        return new Catalog(seqNo, history, topology, indexes, settings, newClusterVersion, writeHold, deletedIndexes);
+        return new Catalog(
+                seqNo,
+                history,
+                topology,
+                indexes,
+                settings,
+                newClusterVersion,
+                writeHold,
+                deletedIndexes,
+                knownLossSeqNo);
     }
 
     public Catalog withDeletedIndexes(List<DeletedIndex> newDeletedIndexes) {
-        return new Catalog(seqNo, history, topology, indexes, settings, clusterVersion, writeHold, newDeletedIndexes);
+        return new Catalog(
+                seqNo,
+                history,
+                topology,
+                indexes,
+                settings,
+                clusterVersion,
+                writeHold,
+                newDeletedIndexes,
+                knownLossSeqNo);
+    }
+
+    public Catalog withKnownLossSeqNo(long newKnownLossSeqNo) {
+        return new Catalog(
+                seqNo,
+                history,
+                topology,
+                indexes,
+                settings,
+                clusterVersion,
+                writeHold,
+                deletedIndexes,
+                newKnownLossSeqNo);
     }
 
     public Catalog withoutIndexes() {

@@ -6,19 +6,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of a restored home that accepts only the rows of exports. Any other write would be resolved against a document that lacks
+ * The state of a home that has lost writes, and accepts only the rows of exports. Any other write would be resolved against a document that lacks
  * the writes after the backup, and would then win over them. It covers all indexes at once, because the restored aliases and index names
  * may be outdated too.
  *
- * @param backupSeqNo the position after which home has lost writes
+ * @param backupSeqNo the position after which home has lost writes, or 0 if it was not restored from a backup
  * @param pendingIndexNames the indexes that a loaded export's region had, and whose own export is not loaded. Empty until the first load.
  * @param reseedDeferred whether the record that ends the hold also re-seeds the regions
  */
 public record WriteHold(
         long backupSeqNo, List<String> loadedIndexNames, List<String> pendingIndexNames, boolean reseedDeferred) {
     public static final String DESCRIPTION =
-            "home was restored from a backup and holds writes; run 'tidemark load' for the export of"
+            "home was restored or has lost a part of its log, and holds writes; run 'tidemark load' for the export of"
                     + " each index, or 'tidemark resume-writes' to continue without the exports";
+
+    /** The hold of a home that has learned of its loss from a region. */
+    public static final WriteHold WITHOUT_BACKUP = new WriteHold(0, List.of(), List.of(), false);
 
     /** Returns the hold for a restore of {@code saved}. A backup from within a hold also lacks the writes that this earlier hold awaited. */
     public static WriteHold createForBackup(Catalog saved, long backupSeqNo) {

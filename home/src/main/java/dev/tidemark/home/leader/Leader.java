@@ -80,6 +80,7 @@ final class Leader {
     private final WriteDeduplicator deduplicator;
     private final RegionMonitor regions;
     private final LostHistoryGuard lostHistoryGuard;
+    private final LostWriteDetector lostWriteDetector;
     private final RebuildMonitor rebuilds;
     private final MembershipMonitor membership;
     private final DeletedIndexExpiry expiry;
@@ -101,6 +102,7 @@ final class Leader {
         sequencer = new Sequencer(term, proposer, store, flowControl);
         deduplicator = new WriteDeduplicator(term, proposer, sequencer);
         lostHistoryGuard = new LostHistoryGuard(proposer, regions, term.mayHaveLostHistory() ? clockSeqNo : () -> 0);
+        lostWriteDetector = new LostWriteDetector(term, proposer, regions, lostHistoryGuard);
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
         membership = new MembershipMonitor(term, regions);
         expiry = new DeletedIndexExpiry(term.loop());
@@ -119,10 +121,13 @@ final class Leader {
     }
 
     CompletableFuture<WriteResponse> executeWrites(WriteRequest request) {
-        if (!request.operations().isEmpty()) {
-            lostHistoryGuard.maybeSkipPositions();
+        if (request.operations().isEmpty()) {
+            return deduplicator.executeRequest(request);
         }
-        return deduplicator.executeRequest(request);
+        return lostWriteDetector.admitRequest(() -> {
+            lostHistoryGuard.maybeSkipPositions();
+            return deduplicator.executeRequest(request);
+        });
     }
 
     Sequencer getSequencer() {
@@ -242,6 +247,7 @@ final class Leader {
             return;
         }
         regions.addReport(status);
+        lostWriteDetector.maybeBeginHold();
         // The positions of another history say nothing about this one.
         if (status.link().needsReseed() || status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {
             return;

@@ -58,11 +58,7 @@ public final class LostHistoryGuard {
                 .forEach(status -> unverifiedRegions.remove(status.region()));
         long restoreSeqNo = catalog.history().findPossibleRestoreSeqNo(proposer.getNextSeqNo() - 1);
         // These positions exceed the clock only if it is wrong, or was.
-        long lostSeqNo = regions.listRecentStatuses().stream()
-                .filter(status -> status.link().needsReseed())
-                .mapToLong(
-                        status -> Math.max(status.point().seqNo(), status.link().receivedSeqNo()))
-                .reduce(restoreSeqNo, Math::max);
+        long lostSeqNo = Math.max(restoreSeqNo, regions.findLostSeqNo());
         long seqNo = History.computeUnusedSeqNo(lostSeqNo, clockSeqNo);
         // A rollback can also have lost the addition of a region.
         boolean mayLackRegions = restoreSeqNo > 0;
@@ -76,7 +72,7 @@ public final class LostHistoryGuard {
     }
 
     /** A relay is connected only through sources whose history agrees with its own, and enters an epoch only if a peer's does too. */
-    private boolean followsThisHistory(RegionStatus status) {
+    boolean followsThisHistory(RegionStatus status) {
         return !status.link().needsReseed()
                 && status.link().parentRegion() != null
                 && status.link().receivedSeqNo()

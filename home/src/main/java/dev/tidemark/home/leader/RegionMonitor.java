@@ -99,6 +99,15 @@ final class RegionMonitor {
                 .toList();
     }
 
+    /** Returns the highest recently reported position of another history that no re-seed replaces, or -1. */
+    long findLostSeqNo() {
+        return listRecentStatuses().stream()
+                .filter(status -> status.link().needsReseed())
+                .mapToLong(
+                        status -> Math.max(status.point().seqNo(), status.link().receivedSeqNo()))
+                .reduce(-1, Math::max);
+    }
+
     /** Returns the position that the region's most advanced relay has received and synced. */
     long getSyncedSeqNo(String region) {
         return listUsableReports(region, recentReportAge).stream()

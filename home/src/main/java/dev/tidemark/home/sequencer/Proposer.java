@@ -128,6 +128,7 @@ public final class Proposer {
         History history = catalog.history().appendEpoch(term.epochId(), nextSeqNo);
         if (catalog.history().endsWithRestore(applied.seqNo())) {
             nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
+            catalog = catalog.withKnownLossSeqNo(nextSeqNo);
         }
         epochCommitted = proposeCatalog(
                 catalog.withSeqNo(nextSeqNo)

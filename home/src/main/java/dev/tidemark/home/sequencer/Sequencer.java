@@ -136,7 +136,7 @@ public final class Sequencer {
         return request.getResponse();
     }
 
-    /** A hold never begins within a term, so a request that passes on arrival needs no further check. */
+    /** A hold never begins after a request of the term has passed, so a request that passes on arrival needs no further check. */
     private void checkWriteHold(WriteRequest request) {
         if (proposer.getCatalog().writeHold() != null
                 && !request.operations().stream().allMatch(WriteOperation::restoresLostWrite)) {

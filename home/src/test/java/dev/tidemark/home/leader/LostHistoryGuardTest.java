@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.WriteOperation;
 import java.time.Instant;
 import java.util.List;
@@ -112,6 +113,7 @@ class LostHistoryGuardTest {
     }
 
     private long writeDocument() {
+        home.call(new ReleaseWriteHoldRequest());
         return home.write(new WriteOperation(
                         WriteOperation.Type.INDEX, "listings", "1", SimulatedHome.encodeJson("{}"), null))
                 .getFirst()

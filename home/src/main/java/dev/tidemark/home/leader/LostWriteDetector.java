@@ -1,0 +1,108 @@
+package dev.tidemark.home.leader;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.home.sequencer.LeaderTerm;
+import dev.tidemark.home.sequencer.Proposer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Begins a {@link WriteHold} if a region holds writes that home has lost without a restore: with emptied or rolled-back disks, or in a
+ * forced recovery. After a possible rollback, the first writes wait until each reachable region has compared its history with home's.
+ * Once the term has accepted a write, no report stops the writers. Confined to the term's event loop.
+ */
+final class LostWriteDetector {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    /** Counts from the start of the term. It ends the wait for a region that reports, but cannot follow home. */
+    private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(5);
+
+    private final LeaderTerm term;
+    private final Proposer proposer;
+    private final RegionMonitor regions;
+    private final LostHistoryGuard guard;
+    private final long startNanos;
+    private final Deque<CompletableFuture<@Nullable Void>> waitingRequests = new ArrayDeque<>();
+    private boolean detecting;
+
+    LostWriteDetector(LeaderTerm term, Proposer proposer, RegionMonitor regions, LostHistoryGuard guard) {
+        this.term = term;
+        this.proposer = proposer;
+        this.regions = regions;
+        this.guard = guard;
+        startNanos = term.loop().getNanoTime();
+        detecting = term.mayHaveLostHistory();
+    }
+
+    /** Must follow each report. */
+    void maybeBeginHold() {
+        Catalog catalog = proposer.getCatalog();
+        if (!detecting || proposer.isStopped() || !catalog.supports(ClusterVersion.V0_4)) {
+            return;
+        }
+        long lostSeqNo = regions.findLostSeqNo();
+        if (lostSeqNo >= Math.max(catalog.knownLossSeqNo(), catalog.history().reseedSeqNo())) {
+            long knownLossSeqNo =
+                    History.computeUnusedSeqNo(lostSeqNo, term.clockSeqNo().getAsLong());
+            // The later records are above knownLossSeqNo, so their loss begins another hold.
+            Catalog next = catalog.withSeqNo(Math.max(knownLossSeqNo, proposer.getNextSeqNo()))
+                    .withKnownLossSeqNo(knownLossSeqNo);
+            var _ = proposer.proposeCatalog(
+                    catalog.writeHold() == null ? next.withWriteHold(WriteHold.WITHOUT_BACKUP) : next, null);
+        }
+    }
+
+    /** Runs the requests in their order, each once it is decided whether a hold applies to it. */
+    <R> CompletableFuture<R> admitRequest(Supplier<CompletableFuture<R>> request) {
+        if (!detecting) {
+            return request.get();
+        }
+        CompletableFuture<@Nullable Void> admitted = new CompletableFuture<>();
+        CompletableFuture<R> response = admitted.thenCompose(_ -> request.get());
+        waitingRequests.addLast(admitted);
+        if (waitingRequests.size() == 1) {
+            pollRegions();
+        }
+        return response;
+    }
+
+    private void pollRegions() {
+        if (!proposer.isStopped() && awaitsComparison()) {
+            term.loop().schedule(POLL_INTERVAL, this::pollRegions);
+            return;
+        }
+        maybeBeginHold();
+        detecting = proposer.getCatalog().writeHold() != null;
+        while (!waitingRequests.isEmpty()) {
+            if (proposer.isStopped()) {
+                waitingRequests.removeFirst().completeExceptionally(Proposer.createNotLeaderFailure(""));
+            } else {
+                waitingRequests.removeFirst().complete(null);
+            }
+        }
+    }
+
+    private boolean awaitsComparison() {
+        Catalog catalog = proposer.getCatalog();
+        if (catalog.writeHold() != null
+                || catalog.history().findPossibleRestoreSeqNo(proposer.getNextSeqNo() - 1) <= catalog.knownLossSeqNo()
+                || term.loop().getNanoTime() - startNanos > term.loop().scaleTimeout(COMPARISON_TIMEOUT.toNanos())) {
+            return false;
+        }
+        List<String> followingRegions = regions.listRecentStatuses().stream()
+                .filter(guard::followsThisHistory)
+                .map(RegionStatus::region)
+                .toList();
+        return catalog.topology().listRegions().stream()
+                .anyMatch(region -> regions.isReachable(region) && !followingRegions.contains(region));
+    }
+}
