@@ -339,10 +339,18 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [296](296-min-watermark-met-by-lost-history.md) | fixed | wrong | A cut-off region meets `min_watermark` with a lost history. A bare number still can, if home's clock is behind that history. | `operator_min_watermark_met_by_lost_history --clock-set-back --epoch` |
 | [297](297-old-relay-disk-vouches-for-rollback.md) | fixed | wrong | A lagging relay and one on an old disk follow a rolled-back home. | RestoredHomeTest |
 | [298](298-emptied-nodes-start-new-history.md) | fixed | wrong | Emptied log nodes with an outdated `cluster.yaml` start a new history. | `operator_emptied_nodes_with_outdated_config --paused` |
+| [299](299-write-after-lost-disks-revives-document.md) | fixed | wrong | After emptied or rolled-back log disks, a write before `load` revives a deleted document. | LostWriteDetectorTest |
 | [329](329-floor-from-another-history.md) | fixed | wrong | A relay takes its floor from a rolled-back home, and the watermark falls. | HomeFloorTest |
 | [330](330-late-clock-gives-no-rollback-mark.md) | fixed | wrong | A rollback gets no mark if the clock is behind the last term. | HomeRoleTest |
 | [331](331-lost-point-published-after-entry.md) | fixed | wrong | Two relays serve the lost history after the third has left it; after a disk loss, the region changes its history. | HomeFloorTest |
 | [332](332-deletion-passes-later-cutover.md) | fixed | stall | The deletion of one index moved the read point past another's later cutover to a lost shard. | none |
+| [340](340-partial-point-erases-location.md) | fixed | loss | An update of a part of a geo point erases the location. | PartialUpdateTest |
+| [341](341-null-erases-longer-key.md) | fixed | loss | A null for the unmapped key `9` erases the key `9.5`. | PartialUpdateTest |
+| [350](350-reseed-before-load-revives-deleted-document.md) | fixed | promise | Between the re-seed and `load`, every region serves deleted documents. | none |
+| [351](351-load-omits-alias-of-restored-index.md) | fixed | loss | `load` ends the write hold without the alias of a restored index. | none |
+| [370](370-epoch-met-without-write.md) | fixed | wrong | A `min_watermark` with an epoch is met by a history that has lost its write. | FreshnessDemandTest |
+| [371](371-drain-of-live-relay-ends-wait.md) | fixed | wrong | After a rollback of home, the drain of a live relay ends the wait for a dead one. | HomeFloorTest |
+| [372](372-health-omits-bootstrap.md) | fixed | usability | Before the bootstrap, health points to an upgrade. | GatewayRoleTest |
 
 ## Limits for which no fix is known
 
@@ -356,6 +364,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | The leader of three log nodes fails while a follower catches up: writes wait (67). | A majority must have the log before it saves more. | |
 | In a document of 0.1.0 with over 16,000,000 tokens, the oversized fields are unsearchable on every replica (17). | Indexing them could exhaust the heap. | |
 | Home loses most log disks, and its clock is behind the lost history: a cut-off region meets a bare `_seq_no` as `min_watermark` with that history (296). | The number names no history. `X-Tidemark-Min-Watermark` does. | `operator_min_watermark_met_by_lost_history --clock-set-back` |
+| After a rollback of home, only a cut-off region has the lost writes: no write hold begins (299). | Home cannot tell that from a power loss beside an ordinary cut. | |
 | A replayed unversioned write outlasts the versioned index operation that follows it (286). | Home cannot tell that from a new write and a retry, where the write must win. | |
 | A node needs over 3 s to analyze one document at the step limit (141). | Flow control cannot divide a document. | |
 | Memory changes after its checksum was verified. | A check cannot follow every read. | |
@@ -379,7 +388,7 @@ Suspected losses and wrong answers come first. Most are from reading.
 
 - One node that returns with a later term may set a needless mark (272).
 - A rebuild that indexes more of a hidden field, as by removing a masking normalizer, needs no confirmation (291).
-- After rolled-back disks, if both histories have a catalog at one position, a relay may take a replica's lost tick for its own (275). The entries of 296 and 331 end with further leads.
+- After rolled-back disks, if both histories have a catalog at one position, a relay may take a replica's lost tick for its own (275). The entries of 331 and 370 end with further leads.
 - `export` cannot read a restored index from a region that has not finished its backfill. `load` does not repeat a restore that home has lost; it fails and says so (282).
 - An abandoned index change is still executed late if it waited inside a proxy, or on a paused machine (265). A deleted index can be restored, except at cluster version 0.3 (282).
 - On shared cores, `operator_gateway_added_after_backup` (503 after the re-seed) and `operator_dead_relays_with_lagging_survivor` (no takeover shown) each failed once. Neither recurred on cores of its own, and no cause is known.

@@ -21,7 +21,7 @@ final class StoredCluster {
     static final Path ARCHIVE_DIRECTORY = Path.of("src", "test", "resources");
 
     /** The archive of the formats that this build writes. */
-    static final String CURRENT_ARCHIVE = "stored-cluster-0.3.0-2.zip";
+    static final String CURRENT_ARCHIVE = "stored-cluster-4.zip";
 
     static final String BACKUP_DIRECTORY = "backup";
 
@@ -31,6 +31,13 @@ final class StoredCluster {
     static final String REMOTE_REGION = "us-west";
     static final String ROLLED_BACK_INDEX = "rolled-back";
     static final String INTERRUPTED_INDEX = "interrupted";
+
+    /** Its document has the external version 10, and two later updates. */
+    static final String VERSIONED_INDEX = "versioned";
+
+    /** As {@link #VERSIONED_INDEX}, but deleted and retained. */
+    static final String DELETED_INDEX = "deleted";
+
     static final String ALIAS = "shop";
     static final String INDEX = "listings";
     static final String DELETED_ID = "1";

@@ -32,7 +32,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Assertions;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -48,6 +47,7 @@ class StoredClusterIT {
                 "stored-cluster-2.zip",
                 "stored-cluster-0.2.0.zip",
                 "stored-cluster-0.3.0.zip",
+                "stored-cluster-0.3.0-2.zip",
                 StoredCluster.CURRENT_ARCHIVE
             })
     void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
@@ -58,6 +58,9 @@ class StoredClusterIT {
             checkFieldTypes(cluster);
             cluster.verifyReplicas(INDEX);
             checkWrites(cluster);
+            if (archiveName.equals(StoredCluster.CURRENT_ARCHIVE)) {
+                checkExternalVersion(cluster, StoredCluster.VERSIONED_INDEX);
+            }
             checkBackup(cluster.getProcesses());
             // A node replaces a file that it cannot read from its peers, which the checks above would not notice.
             for (String node : cluster.getProcesses().getEndpoints().nodes().keySet()) {
@@ -66,12 +69,16 @@ class StoredClusterIT {
                                 line -> line.matches("(?i).*(corrupt|discard|starts a backfill|copies the commit).*"))
                         .isEmpty();
             }
+            if (archiveName.equals(StoredCluster.CURRENT_ARCHIVE)) {
+                checkDeletedIndex(cluster);
+            }
         }
     }
 
-    @Test
-    void readsTheComponentsThatRaisedNoFormatVersion() throws IOException {
-        Path directory = extractArchive(StoredCluster.CURRENT_ARCHIVE);
+    @ParameterizedTest
+    @ValueSource(strings = {"stored-cluster-0.3.0-2.zip", StoredCluster.CURRENT_ARCHIVE})
+    void readsTheComponentsThatRaisedNoFormatVersion(String archiveName) throws IOException {
+        Path directory = extractArchive(archiveName);
         Catalog catalog = Backup.openBackup(directory.resolve(StoredCluster.TWO_REGION_BACKUP_DIRECTORY))
                 .readCatalog();
         assertThat(requireNonNull(catalog.getIndex(StoredCluster.ROLLED_BACK_INDEX)
@@ -165,6 +172,27 @@ class StoredClusterIT {
         assertThat(updated.required("_version").asLong()).isEqualTo(stored.version() + 1);
         assertThat(updated.required("_source").toString())
                 .isEqualTo(stored.source().replace("false", "true"));
+    }
+
+    private static void checkExternalVersion(TestCluster cluster, String index) throws IOException {
+        cluster.verifyReplicas(index);
+        String path = "/" + index + "/_doc/1?version_type=external&version=";
+        assertThat(cluster.getTarget(HOME)
+                        .execute(RestRequest.create("PUT", path + 10, "{}"))
+                        .status())
+                .isEqualTo(409);
+        assertThat(cluster.execute(HOME, "DELETE", path + 11, "")
+                        .required("_version")
+                        .asLong())
+                .isEqualTo(13);
+    }
+
+    private static void checkDeletedIndex(TestCluster cluster) throws IOException {
+        String uuid = cluster.execute(HOME, "GET", "/_deleted_indices", "")
+                .requiredAt("/indices/0/uuid")
+                .asString();
+        cluster.execute(HOME, "POST", "/_deleted_indices/" + uuid + "/_restore", "");
+        checkExternalVersion(cluster, StoredCluster.DELETED_INDEX);
     }
 
     private static void checkBackup(LocalCluster processes) {

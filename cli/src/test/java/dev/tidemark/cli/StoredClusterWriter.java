@@ -55,6 +55,9 @@ class StoredClusterWriter {
                     .until(() -> StoredCluster.listFiles(directory).stream()
                             .anyMatch(file -> file.toString().matches(".*/\\d+-2-\\d+/commit-\\d+/.*\\.liv")));
             createIndexWithChangePositions(cluster);
+            createVersionedIndex(cluster, StoredCluster.VERSIONED_INDEX);
+            createVersionedIndex(cluster, StoredCluster.DELETED_INDEX);
+            cluster.execute(HOME, "DELETE", "/" + StoredCluster.DELETED_INDEX, "");
             createBackup(cluster, directory.resolve(StoredCluster.BACKUP_DIRECTORY));
             sendWrites(cluster, StoredCluster.listWritesAfterBackup());
             cluster.fetchWatermark(INDEX);
@@ -81,6 +84,15 @@ class StoredClusterWriter {
         cluster.getTarget(HOME)
                 .execute(RestRequest.createBulk("/loaded/_bulk", exportRow))
                 .requireJson();
+    }
+
+    private static void createVersionedIndex(TestCluster cluster, String index) throws IOException {
+        cluster.createIndex(index, StoredCluster.FIRST_LAYOUT);
+        cluster.execute(HOME, "PUT", "/" + index + "/_doc/1?version=10&version_type=external", "{}");
+        for (int viewCount = 1; viewCount <= 2; viewCount++) {
+            cluster.execute(
+                    HOME, "POST", "/" + index + "/_update/1?refresh=true", "{\"doc\": {\"views\": " + viewCount + "}}");
+        }
     }
 
     private static void createTwoRegionBackup(Path backupDirectory) throws IOException {
