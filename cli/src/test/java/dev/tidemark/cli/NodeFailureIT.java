@@ -9,6 +9,7 @@ import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -115,6 +117,27 @@ class NodeFailureIT {
     @Test
     void survivesAPausedLeader() throws IOException {
         load.awaitProgressDuringPause(cluster.findLeader());
+    }
+
+    @Test
+    void replacesASlowLeaderWithoutAFailedWrite() throws IOException {
+        cluster.createIndex("slow-leader", "{}");
+        String leader = cluster.findLeader();
+        AtomicLong expectedVersion = new AtomicLong();
+        processes.limitCpu(leader, 0.33);
+        try {
+            TestCluster.waitFor("another leader").atMost(Duration.ofSeconds(20)).until(() -> {
+                assertThat(cluster.execute(REMOTE, "PUT", "/slow-leader/_doc/1", "{}")
+                                .required("_version")
+                                .asLong())
+                        .isEqualTo(expectedVersion.incrementAndGet());
+                return !cluster.findLeader().equals(leader);
+            });
+        } finally {
+            processes.resumeNode(leader);
+        }
+        assertThat(processes.getLogFile(leader)).content().contains("because it is slower than");
+        cluster.execute(HOME, "DELETE", "/slow-leader", "");
     }
 
     @Test

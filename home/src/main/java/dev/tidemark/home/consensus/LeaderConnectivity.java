@@ -30,6 +30,11 @@ public final class LeaderConnectivity {
                                     .noneMatch(node -> node.region().equals(region) && isResponsive.test(node.name())))
                             .toList());
         }
+
+        /** Returns whether the node with these outages reaches a majority, and every region that {@code leader} reaches. */
+        boolean permitsSuccession(Outages leaderOutages, MemberStatus leader) {
+            return 2 * logNodes.size() < leader.listMemberNodes().size() && leaderOutages.regions.containsAll(regions);
+        }
     }
 
     /** Far above the time within which the log nodes notice the start or the end of an outage that they share. */
@@ -42,12 +47,12 @@ public final class LeaderConnectivity {
     private long handoverNanos;
     private boolean impaired;
 
-    public LeaderConnectivity(long nowNanos) {
+    LeaderConnectivity(long nowNanos) {
         handoverNanos = nowNanos;
     }
 
     /** Records a round of {@code leaderNode}, and returns the nodes to one of which it must hand over, if any. */
-    public List<String> pollSuccessors(String leaderNode, StatusRound round, long nowNanos) {
+    List<String> pollSuccessors(String leaderNode, StatusRound round, long nowNanos) {
         MemberStatus previous = previousStatus;
         MemberStatus leader = round.findAnswer(leaderNode).orElse(null);
         previousStatus = leader;
@@ -87,9 +92,7 @@ public final class LeaderConnectivity {
                     Outages outages = outagesByNode.get(node);
                     return outages != null
                             && !isUnreachable.test(node)
-                            && 2 * outages.logNodes().size()
-                                    < leader.listMemberNodes().size()
-                            && own.regions().containsAll(outages.regions())
+                            && outages.permitsSuccession(own, leader)
                             && (isUnreachable.test(leaderNode)
                                     || outages.regions().size() < own.regions().size());
                 })

@@ -32,12 +32,12 @@ public final class LeaderStallDetector {
     private int backoffFactor = 1;
     private long lastStallNanos;
 
-    public LeaderStallDetector(Duration electionTimeout) {
+    LeaderStallDetector(Duration electionTimeout) {
         this.electionTimeout = electionTimeout;
     }
 
     /** Returns why the leader must hand over, if it must. {@code progress} is null while this node does not lead. */
-    public Optional<String> pollStall(@Nullable Progress progress, long nowNanos) {
+    Optional<String> pollStall(@Nullable Progress progress, long nowNanos) {
         if (nowNanos - lastStallNanos > BACKOFF_PERIOD.toNanos() * backoffFactor / 2) {
             backoffFactor = 1;
         }

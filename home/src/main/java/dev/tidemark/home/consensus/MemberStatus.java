@@ -49,9 +49,14 @@ public record MemberStatus(
      * A node's answer.
      *
      * @param stateBlocked whether a read or write of the node's state has been running for an election timeout
+     * @param delays null unless the node has recovered and is current
      */
     public record MemberStatusResponse(
-            MemberStatus status, Map<String, Long> incarnations, Outages outages, boolean stateBlocked) {}
+            MemberStatus status,
+            Map<String, Long> incarnations,
+            Outages outages,
+            boolean stateBlocked,
+            @Nullable DelayReport delays) {}
 
     public static MemberStatus ofEmpty(MemberIdentity identity) {
         return new MemberStatus(identity, Activity.INACTIVE, 0, LogPosition.NONE, List.of());

@@ -116,7 +116,7 @@ public record StatusRound(List<MemberStatus> answers, Map<String, Outages> outag
     }
 
     /** Returns whether some follower has answered, and the state of each one is blocked. */
-    public boolean isEveryFollowerBlocked() {
+    boolean isEveryFollowerBlocked() {
         List<String> followers = answers.stream()
                 .filter(answer -> answer.activity() == Activity.FOLLOWING)
                 .map(answer -> answer.identity().id().node())

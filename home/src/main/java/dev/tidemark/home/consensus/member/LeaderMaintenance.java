@@ -3,8 +3,7 @@ package dev.tidemark.home.consensus.member;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
-import dev.tidemark.core.settings.ConsensusSettings;
-import dev.tidemark.home.consensus.LeaderConnectivity;
+import dev.tidemark.home.consensus.LeadershipPolicy.LeaderRound;
 import dev.tidemark.home.consensus.MemberId;
 import dev.tidemark.home.consensus.MemberIncarnations;
 import dev.tidemark.home.consensus.StateMachineDriver;
@@ -24,50 +23,40 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A leader's periodic work: it resigns an ended term, and keeps the membership current. Confined to the loop. */
+/** A leader's periodic work: it polls the log nodes, and keeps the membership current. Confined to the loop. */
 final class LeaderMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderMaintenance.class);
     private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
-
-    /** Two rounds that each time out for a dead node. The loop can hang with the disk. */
-    private static final long MAX_ROUND_AGE_NANOS = Duration.ofMillis(2_500).toNanos();
 
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
 
     private final RoleContext context;
     private final StateMachineDriver driver;
     private final MemberIncarnations incarnations;
-    private final Duration majorityTimeout;
-    private final LeaderConnectivity connectivity;
     private final FollowerLagTracker followerLag = new FollowerLagTracker();
-    private CompletableFuture<?> resignation = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> statusRound = CompletableFuture.completedFuture(null);
     private List<MemberId> pendingMembers = List.of();
     private long lastPollNanos;
 
-    /** The highest term of an inactive node in the last round, until {@link #checkLeadership} has handled it. */
+    /** The highest term of an inactive node in the last round, until {@link #maintainGroup} has handled it. */
     private long inactiveNodeTerm;
-
-    /** The followers that more writers can reach, if this leader hands over for that reason. */
-    private List<String> successors = List.of();
 
     /** The nodes that no member listed in the last round of this term, during which no change was in progress. */
     private volatile Set<String> formerMembers = Set.of();
 
     private volatile boolean failoverDelayed;
 
-    /** When the last round ended, if it found the state of every follower blocked. */
-    private volatile @Nullable Long followersBlockedNanos;
+    private volatile @Nullable LeaderRound lastRound;
+
+    /** The last term in which the next membership change was the removal of this node. */
+    private volatile @Nullable TermAppends removalTerm;
 
     LeaderMaintenance(RoleContext context, StateMachineDriver driver, MemberIncarnations incarnations) {
         this.context = context;
         this.driver = driver;
         this.incarnations = incarnations;
-        this.majorityTimeout =
-                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(3);
         this.lastPollNanos = context.loop().getNanoTime();
-        this.connectivity = new LeaderConnectivity(lastPollNanos);
     }
 
     /** Thread-safe. */
@@ -80,13 +69,18 @@ final class LeaderMaintenance {
         return failoverDelayed;
     }
 
-    /** Returns whether no follower could start a term now. Thread-safe. */
-    boolean isEveryFollowerBlocked() {
-        Long roundNanos = followersBlockedNanos;
-        return roundNanos != null && System.nanoTime() - roundNanos < MAX_ROUND_AGE_NANOS;
+    /** Thread-safe. */
+    @Nullable
+    LeaderRound getLastRound() {
+        return lastRound;
     }
 
-    void checkLeadership(RatisMember member) throws IOException {
+    /** Thread-safe. */
+    boolean isRemovalPlanned(TermAppends led) {
+        return led.equals(removalTerm);
+    }
+
+    void maintainGroup(RatisMember member) throws IOException {
         // No node joins while one reports a later term than the leader, and an inactive node sends no Raft message.
         long reportedTerm = inactiveNodeTerm;
         inactiveNodeTerm = 0;
@@ -94,17 +88,10 @@ final class LeaderMaintenance {
             LOG.info("stepping down, because an inactive log node has term {}", reportedTerm);
             member.raiseTerm(reportedTerm, "term of an inactive node");
         }
-        long lastLedTerm = driver.getLastLedTerm();
         TermAppends led = driver.getLeaderTerm();
         if (led != null && !led.hasEnded()) {
             member.checkAdmissionTimeout();
-            // Ratis's notification is lost if it comes just before the driver starts the term. And Ratis checks its
-            // majority only while no entry is appended, so a cut-off leader would accept writes indefinitely.
-            if (!member.isLeader(led.getTerm())
-                    || !member.hasActiveMajority(majorityTimeout)
-                    || member.hasFailedAppender(led.getTerm())) {
-                driver.endLeadership(led);
-            } else if (statusRound.isDone() && context.loop().getNanoTime() - lastPollNanos >= POLL_INTERVAL_NANOS) {
+            if (statusRound.isDone() && context.loop().getNanoTime() - lastPollNanos >= POLL_INTERVAL_NANOS) {
                 lastPollNanos = context.loop().getNanoTime();
                 statusRound = updateMembership(member, led);
             }
@@ -112,11 +99,6 @@ final class LeaderMaintenance {
         }
         formerMembers = Set.of();
         failoverDelayed = false;
-        if (member.isLeader(lastLedTerm) && resignation.isDone()) {
-            // The term accepts no more appends, so only an election lets writes continue.
-            resignation = member.resignLeadership(
-                    successors.isEmpty() ? context.getTopology().listLogNodes() : successors);
-        }
     }
 
     /** Completes the accepted appends and hands leadership over, if this node leads. Blocks for a bounded time. */
@@ -134,7 +116,7 @@ final class LeaderMaintenance {
         boolean isChangePending = !membershipChange.isDone();
         return StatusRound.pollAsLeader(
                         context, incarnations, logNodes, member.getIdentity(), member.listAppliedMembers())
-                .thenComposeAsync(
+                .thenAcceptAsync(
                         round -> {
                             formerMembers = !isChangePending
                                             && round.findAnswer(context.node().name())
@@ -142,23 +124,14 @@ final class LeaderMaintenance {
                                     ? collectFormerMembers(topology, round)
                                     : Set.of();
                             inactiveNodeTerm = led.hasEnded() ? 0 : round.findHighestInactiveTerm(member.getIdentity());
-                            followersBlockedNanos = round.isEveryFollowerBlocked() ? System.nanoTime() : null;
+                            lastRound = new LeaderRound(round, System.nanoTime());
                             failoverDelayed = followerLag.pollFailoverDelayed(
                                     context.node().name(), logNodes.size(), round);
-                            successors = connectivity.pollSuccessors(
-                                    context.node().name(), round, context.loop().getNanoTime());
-                            if (!successors.isEmpty()) {
-                                LOG.warn(
-                                        "handing over to one of {}, because of failed connections: {}",
-                                        successors,
-                                        round.outagesByNode());
-                                return drainAndEndTerm(led);
-                            }
                             if (isChangePending) {
                                 maybeAbortChange(member, logNodes, round);
-                                return CompletableFuture.completedFuture(false);
+                            } else {
+                                changeMembers(member, led, logNodes, round);
                             }
-                            return changeMembers(member, led, logNodes, round);
                         },
                         context.loop());
     }
@@ -172,21 +145,20 @@ final class LeaderMaintenance {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    private CompletableFuture<Boolean> changeMembers(
-            RatisMember member, TermAppends led, List<String> logNodes, StatusRound round) {
+    private void changeMembers(RatisMember member, TermAppends led, List<String> logNodes, StatusRound round) {
         List<MemberId> members = member.listStableMembers();
         Optional<List<MemberId>> change = MembershipPlanner.planChange(member.getIdentity(), members, logNodes, round);
         if (led.hasEnded() || members.isEmpty() || change.isEmpty()) {
-            return CompletableFuture.completedFuture(false);
+            return;
         }
         if (!change.get().contains(member.getIdentity().id())) {
             // A successor removes this node sooner than an election after its removal would end.
-            return drainAndEndTerm(led);
+            removalTerm = led;
+            return;
         }
         LOG.info("changing the members from {} to {}", members, change.get());
         pendingMembers = change.get();
         membershipChange = member.changeMembers(pendingMembers);
-        return CompletableFuture.completedFuture(true);
     }
 
     private void maybeAbortChange(RatisMember member, List<String> logNodes, StatusRound round) {
@@ -197,16 +169,6 @@ final class LeaderMaintenance {
             LOG.info("aborting the change of the members to {}", pendingMembers);
             member.abortAdmission();
         }
-    }
-
-    private CompletableFuture<Boolean> drainAndEndTerm(TermAppends led) {
-        return led.drainAppends()
-                .handleAsync(
-                        (_, _) -> {
-                            driver.endLeadership(led);
-                            return false;
-                        },
-                        context.loop());
     }
 
     private static void awaitCompletion(CompletableFuture<?> future) {

@@ -140,16 +140,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
         return recovered && following && System.nanoTime() - lastCheckNanos < MAX_CHECK_AGE.toNanos();
     }
 
-    boolean hasLeftGroup(String node) {
-        return leaderMaintenance.hasLeftGroup(node);
-    }
-
-    boolean isFailoverDelayed() {
-        return leaderMaintenance.isFailoverDelayed();
-    }
-
-    boolean isEveryFollowerBlocked() {
-        return leaderMaintenance.isEveryFollowerBlocked();
+    LeaderMaintenance getLeaderMaintenance() {
+        return leaderMaintenance;
     }
 
     void rejoinAsEmpty(String reason) {
@@ -374,7 +366,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             stopRecovery();
         }
         current.maybeCampaign();
-        leaderMaintenance.checkLeadership(current);
+        leaderMaintenance.maintainGroup(current);
     }
 
     private void reportConflict(String conflict) {

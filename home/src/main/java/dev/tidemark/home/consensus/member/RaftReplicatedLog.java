@@ -6,7 +6,6 @@ import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.home.consensus.CheckpointSource;
 import dev.tidemark.home.consensus.LeaderConnectivity.Outages;
-import dev.tidemark.home.consensus.LeaderStallDetector;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.consensus.MemberIdentity;
@@ -38,15 +37,12 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The {@link ReplicatedLog} on Apache Ratis. The group's members follow the log nodes of the context's topology, which
  * must reflect every applied catalog by the time that {@link ReplicatedStateMachine#onLeadershipGained} returns.
  */
 public final class RaftReplicatedLog implements ReplicatedLog {
-    private static final Logger LOG = LoggerFactory.getLogger(RaftReplicatedLog.class);
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(50);
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(1);
     private static final int STATE_TIMEOUT_FACTOR = 12;
@@ -62,6 +58,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private final StateMachineDriver driver;
     private final MemberIncarnations incarnations;
     private final MemberSupervisor supervisor;
+    private final LeadershipMonitor leadershipMonitor;
     private final Object appendLock = new Object();
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile boolean stateStalled;
@@ -89,6 +86,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 context.metrics());
         incarnations = storage.openIncarnations();
         supervisor = new MemberSupervisor(supervisorContext, storage, incarnations, driver, downloadLoop);
+        leadershipMonitor = new LeadershipMonitor(context, monitorLoop, driver, supervisor);
     }
 
     /**
@@ -118,13 +116,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         log.registerGauges(context.metrics());
         log.supervisorLoop.execute(log.supervisor::startSupervision);
         // The supervisor's loop uses the disk, so it can hang with it.
-        LeaderStallDetector stallDetector =
-                new LeaderStallDetector(context.settings().get(ConsensusSettings.ELECTION_TIMEOUT));
+        log.leadershipMonitor.startMeasurements();
         log.monitorLoop.schedulePeriodically(
                 MONITOR_INTERVAL,
                 () -> log.supervisor
                         .findMember()
-                        .ifPresent(member -> member.maybeAbandonTerm(stallDetector, log.stateStalled)));
+                        .ifPresent(member -> log.leadershipMonitor.checkLeadership(member, log.stateStalled)));
         log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, log::maybeAppendBarrier);
         Duration electionTimeout = context.settings().get(ConsensusSettings.ELECTION_TIMEOUT);
         log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, () -> log.checkStateOperations(electionTimeout));
@@ -172,12 +169,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     @Override
     public boolean hasLeftGroup(String node) {
-        return supervisor.hasLeftGroup(node);
+        return supervisor.getLeaderMaintenance().hasLeftGroup(node);
     }
 
     @Override
     public boolean isFailoverDelayed() {
-        return supervisor.isFailoverDelayed();
+        return supervisor.getLeaderMaintenance().isFailoverDelayed();
     }
 
     @Override
@@ -191,25 +188,18 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         if (closed.compareAndSet(false, true)) {
             CompletableFuture.runAsync(supervisor::closeMember, supervisorLoop).join();
             driver.closeDriver();
+            leadershipMonitor.close();
             List.of(supervisorLoop, monitorLoop, appendLoop, statusLoop, uploadLoop, downloadLoop)
                     .forEach(ThreadEventLoop::close);
         }
     }
 
-    /** Barriers still commit while only the state's files hang. The supervisor hands an ended term over. */
+    /** Barriers still commit while only the state's files hang. */
     private void checkStateOperations(Duration electionTimeout) {
         Duration timeout = electionTimeout.multipliedBy(STATE_TIMEOUT_FACTOR);
-        TermAppends led = driver.getLeaderTerm();
         Long operationNanos = driver.findOldestOperationNanos().orElse(null);
         stateBlocked = blockedStateTimer.pollStalled(operationNanos, electionTimeout, System.nanoTime());
         stateStalled = stateTimer.pollStalled(operationNanos, timeout, System.nanoTime());
-        if (stateStalled && led != null && !led.hasEnded() && !supervisor.isEveryFollowerBlocked()) {
-            driver.endLeadership(led);
-            // The output may be a file on the same disk, and must not block this loop.
-            Thread.startVirtualThread(() -> LOG.warn(
-                    "this node stops leading, because a read or write of its store has taken {} ms",
-                    timeout.toMillis()));
-        }
     }
 
     /** A sequencer that hangs in a read of the disk appends nothing, and the leader would look idle instead of stalled. */
@@ -236,7 +226,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                         status,
                         incarnations.getNumbers(),
                         Outages.detectOutages(context.getTopology(), context.endpoint()::isResponsive),
-                        stateBlocked))
+                        stateBlocked,
+                        isRecovered() ? leadershipMonitor.createReport() : null))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.failedFuture(ApiException.unavailable("the log is not open")));
     }

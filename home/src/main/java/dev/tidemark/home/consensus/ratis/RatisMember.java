@@ -5,6 +5,7 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LeaderStallDetector;
+import dev.tidemark.home.consensus.LogIndexes;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.consensus.MemberId;
 import dev.tidemark.home.consensus.MemberIdentity;
@@ -54,8 +55,6 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server under one member id. It takes no part in Raft until {@link #admitMember}. Thread-safe. */
 public final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.Observer {
@@ -64,7 +63,6 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
         <T> CompletableFuture<T> fetchCheckpoint(RatisMember member, String leaderNode, long purgedIndex);
     }
 
-    private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
 
     static {
@@ -265,59 +263,51 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
         return current;
     }
 
-    /**
-     * Stops leading, and sending heartbeats, if {@code detector} finds a stall. The followers then elect another leader even
-     * if this one cannot transfer its leadership. It uses neither the disk nor a lock that is held during a disk operation.
-     */
-    public void maybeAbandonTerm(LeaderStallDetector detector, boolean stateStalled) {
+    /** Returns the positions of this member if it leads a term that it has not abandoned. Does not block. */
+    public Optional<LeaderStallDetector.Progress> findLeaderProgress() {
         long term = getTerm();
-        Duration electionTimeout = context.settings().get(ConsensusSettings.ELECTION_TIMEOUT);
-        LeaderStallDetector.Progress progress = null;
-        if (isLeader(term) && term != abandonedTerm) {
-            Collection<RaftPeer> peers = division.getRaftConf().getCurrentPeers();
-            // An appender that hangs in a read of the log sends no heartbeats, so those of the transport decide.
-            List<Long> matchIndexes = appenders.stream()
-                    .map(FollowerAppender::getFollower)
-                    .filter(follower -> peers.contains(follower.getPeer())
-                            && context.endpoint()
-                                    .isResponsive(
-                                            MemberId.parseId(follower.getId().toString())
-                                                    .node()))
-                    .map(FollowerInfo::getMatchIndex)
-                    .toList();
-            // A restarted server replays entries that the driver has already applied.
-            progress = new LeaderStallDetector.Progress(
-                    term,
-                    getSyncedIndex(),
-                    stateMachine.getLastAppliedTermIndex().getIndex(),
-                    matchIndexes,
-                    peers.size());
+        if (!isLeader(term) || term == abandonedTerm) {
+            return Optional.empty();
         }
-        Optional<String> stall = detector.pollStall(progress, System.nanoTime());
-        // Raft has threads and connections of its own, so it continues while no write can reach this node.
-        if (progress != null && progress.memberCount() > 1 && context.endpoint().isBlocked()) {
-            stall = Optional.of("a thread of its transport is blocked");
+        Collection<RaftPeer> peers = division.getRaftConf().getCurrentPeers();
+        // An appender that hangs in a read of the log sends no heartbeats, so those of the transport decide.
+        List<Long> matchIndexes = appenders.stream()
+                .map(FollowerAppender::getFollower)
+                .filter(follower -> peers.contains(follower.getPeer())
+                        && context.endpoint()
+                                .isResponsive(MemberId.parseId(follower.getId().toString())
+                                        .node()))
+                .map(FollowerInfo::getMatchIndex)
+                .toList();
+        // A restarted server replays entries that the driver has already applied.
+        return Optional.of(new LeaderStallDetector.Progress(
+                term, getSyncedIndex(), stateMachine.getLastAppliedTermIndex().getIndex(), matchIndexes, peers.size()));
+    }
+
+    /** Stops leading {@code term}, and sending its heartbeats. Does not block. */
+    public void abandonTerm(long term) {
+        // Its log is the longest, so it could win the next election.
+        earliestCampaignNanos = System.nanoTime()
+                + 10
+                        * context.settings()
+                                .get(ConsensusSettings.ELECTION_TIMEOUT)
+                                .toNanos();
+        abandonedTerm = term;
+        driver.endLeadership(driver.getLeaderTerm());
+    }
+
+    public LogIndexes readIndexes() {
+        RaftLog log = division.getRaftLog();
+        try {
+            return new LogIndexes(
+                    log.getNextIndex() - 1,
+                    log.getFlushIndex(),
+                    log.getLastCommittedIndex(),
+                    driver.getAppliedPosition().index());
+        } catch (IllegalStateException | IllegalArgumentException e) {
+            // The server has closed its log.
+            return LogIndexes.NONE;
         }
-        // A blocked apply keeps the driver from starting the term, so that nothing would hand it over.
-        if (progress != null
-                && stateStalled
-                && driver.getLastLedTerm() != term
-                && 2 * progress.matchIndexes().size() > progress.memberCount()) {
-            stall = Optional.of("a read or write of its store hangs");
-        }
-        stall.ifPresent(reason -> {
-            // Its log is the longest, so it could win the next election.
-            earliestCampaignNanos =
-                    System.nanoTime() + electionTimeout.multipliedBy(10).toNanos();
-            abandonedTerm = term;
-            driver.endLeadership(driver.getLeaderTerm());
-            // Last, because the output may be a file on the same disk.
-            LOG.warn(
-                    "log node [{}] stops leading term {}, because {}",
-                    context.node().name(),
-                    term,
-                    reason);
-        });
     }
 
     public long getSyncedIndex() {

@@ -274,7 +274,7 @@ class LogRecoveryTest {
                         afterAnswerOfNode2.run();
                     }
                     return CompletableFuture.completedFuture(new MemberStatusResponse(
-                            answer, Map.of(), new LeaderConnectivity.Outages(List.of(), List.of()), false));
+                            answer, Map.of(), new LeaderConnectivity.Outages(List.of(), List.of()), false, null));
                 });
             }
         }

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.StateFile;
-import dev.tidemark.home.consensus.LeaderStallDetector;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.consensus.TermAppends;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -237,18 +237,22 @@ class ReplicatedLogTest {
             cluster.startAll();
             String follower = cluster.listFollowers().getFirst();
             RatisMember member = cluster.findMember(follower).orElseThrow();
+            cluster.getNode(follower).state().hasHungRead = true;
+            await().until(() -> !cluster.getNode(follower).log().isRecovered());
+            Callable<Boolean> hasAbandoned = () -> (long) RatisShutdown.readField(member, "abandonedTerm") >= 0;
             synchronized (RatisShutdown.readField(member, "driver")) {
                 await().until(() -> {
                     cluster.findMember(cluster.awaitLeader().name())
                             .orElseThrow()
                             .resignLeadership(List.of(follower))
                             .join();
-                    boolean wasAbandoned = member.isTermAbandoned();
-                    member.maybeAbandonTerm(new LeaderStallDetector(Duration.ofHours(1)), true);
-                    return !wasAbandoned && member.isTermAbandoned();
+                    return member.isLeader(member.getTerm()) || hasAbandoned.call();
                 });
+                // The stall of its commits alone would end the term after 4.8 s.
+                await().atMost(Duration.ofSeconds(2)).until(hasAbandoned);
                 cluster.writeValues(1, 8);
             }
+            cluster.getNode(follower).state().hasHungRead = false;
             cluster.assertConverged();
         }
     }
