@@ -15,4 +15,4 @@ In a unit test, a bulk's header also had the epoch of another response.
 
 **Cost.** One more small object per write on the gateway; not measured. The wire format is unchanged. A client must discard the value of a lost write.
 
-**Lead.** `refresh` still compares only the epoch. By reading, it succeeds for a lost write if a restore and a re-seed both end within its `timeout`, and the gateway never sees the mismatch.
+`refresh` had the same defect: [406](406-refresh-succeeds-for-lost-write.md).

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.region;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.read.FreshnessDemand;
@@ -44,25 +45,25 @@ public final class RegionWaiter {
     }
 
     /**
-     * Waits for a read point at or past {@code seqNo} in a history that has the epoch {@code epochId}, also while the
-     * region is stale. Fails with status 504, at once if only a re-seed can move the point.
+     * Waits for a read point that includes the record {@code seqNo} of the leader of {@code epochId}, also while the
+     * region is stale. Fails with status 504, at once if only a re-seed can move the point, or if a restore has discarded that record.
      */
     public CompletableFuture<ReadPoint> awaitWatermark(long seqNo, long epochId, Duration timeout) {
-        Predicate<ReadPoint> isReached = point ->
+        Predicate<ReadPoint> isReachedOrDiscarded = point ->
                 point.tick().seqNo() >= seqNo && point.catalog().history().containsEpoch(epochId);
         FreshnessDemand demand = new FreshnessDemand(
                 seqNo, null, timeout.compareTo(MAX_ATTEMPT_TIMEOUT) < 0 ? timeout : MAX_ATTEMPT_TIMEOUT);
         CompletableFuture<ReadPoint> lastPoint =
-                pollUntil(() -> fetchReadPoint(demand), isReached.or(_ -> needsReseed()), timeout);
+                pollUntil(() -> fetchReadPoint(demand), isReachedOrDiscarded.or(_ -> needsReseed()), timeout);
         CompletableFuture<ReadPoint> result = lastPoint.handle((point, failure) -> {
-            if (failure != null || !isReached.test(point)) {
+            if (failure != null || !includesPosition(point, seqNo, epochId)) {
                 throw new ApiException(
                         504,
                         "timeout_exception",
                         needsReseed()
                                 ? "this region serves another history than home's until it is re-seeded"
-                                : "the watermark of this region did not reach [" + seqNo + "] within ["
-                                        + timeout.toMillis() + "ms]");
+                                : "the watermark of this region did not reach [" + seqNo
+                                        + "] in the history that saved it within [" + timeout.toMillis() + "ms]");
             }
             return point;
         });
@@ -83,7 +84,7 @@ public final class RegionWaiter {
             EventLoop.Timer timer = loop.schedule(
                     Duration.ofNanos(Math.max(deadline - loop.getNanoTime(), MAX_ATTEMPT_TIMEOUT.toNanos())),
                     () -> searchable.complete(false));
-            runProbe(() -> reader.probeShards(indexName), Boolean::booleanValue, deadline, searchable);
+            runProbe(() -> probeSearchable(indexName, seqNo, epochId), Boolean::booleanValue, deadline, searchable);
             return searchable.handle((answered, failure) -> {
                 timer.cancel();
                 if (failure != null || !answered) {
@@ -101,6 +102,21 @@ public final class RegionWaiter {
             searchable.cancel(false);
         });
         return result;
+    }
+
+    /** Checks the position after the shards, because a re-seed that restores a lost shard can also discard the position. */
+    private CompletableFuture<Boolean> probeSearchable(@Nullable String indexName, long seqNo, long epochId) {
+        return reader.probeShards(indexName)
+                .thenCompose(answered -> answered
+                        ? fetchReadPoint().thenApply(point -> includesPosition(point, seqNo, epochId))
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    private static boolean includesPosition(ReadPoint point, long seqNo, long epochId) {
+        return point.catalog()
+                .history()
+                .containsPosition(
+                        new History.Position(seqNo, epochId), point.tick().seqNo());
     }
 
     private boolean needsReseed() {
