@@ -76,7 +76,7 @@ public final class SimulatedChannel {
     private String leader = "home-1";
     private TestHistory history;
     private ShapedLink link;
-    private long replayFloorSeqNo = Long.MAX_VALUE;
+    private long minRetainedSeqNo = Long.MAX_VALUE;
 
     public SimulatedChannel(long seed, Map<String, String> settings, int relayCount, String... regions) {
         List<NodeSpec> nodes = new ArrayList<>();
@@ -222,7 +222,7 @@ public final class SimulatedChannel {
     }
 
     public void setReplayFloor(long seqNo) {
-        replayFloorSeqNo = seqNo;
+        minRetainedSeqNo = seqNo;
     }
 
     /** Silently drops all traffic between {@code region} and each of {@code others}. */
@@ -356,8 +356,8 @@ public final class SimulatedChannel {
         }
 
         @Override
-        public long getReplayFloorSeqNo() {
-            return replayFloorSeqNo;
+        public long getMinRetainedSeqNo() {
+            return minRetainedSeqNo;
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.gateway.GatewayRole;
 import dev.tidemark.home.HomeRole;
@@ -13,6 +14,7 @@ import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -130,9 +132,16 @@ class WireSchemaTest {
                         .filter(method -> method.isAnnotationPresent(JsonProperty.class))
                         .forEach(method -> schemaLines.add(
                                 name + "." + method.getName() + ": " + describeType(method.getGenericReturnType())));
-                RecordComponent[] components = rawType.getRecordComponents();
+                // A record with a @JsonValue method is sent as the result of that method.
+                Class<?> wireType = Arrays.stream(rawType.getDeclaredMethods())
+                        .filter(method -> method.isAnnotationPresent(JsonValue.class))
+                        .<Class<?>>map(Method::getReturnType)
+                        .filter(Class::isRecord)
+                        .findAny()
+                        .orElse(rawType);
+                RecordComponent[] components = wireType.getRecordComponents();
                 // An array-shaped record identifies its components by index.
-                boolean isArray = rawType.isAnnotationPresent(JsonFormat.class);
+                boolean isArray = wireType.isAnnotationPresent(JsonFormat.class);
                 for (int i = 0; i < components.length; i++) {
                     if (components[i].getAccessor().isAnnotationPresent(JsonIgnore.class)) {
                         continue;

@@ -385,7 +385,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     private static List<ReplicaStatus> reportReplica(long seqNo) {
         List<Tick> ticks = List.of(new Tick(seqNo, 1, 1));
         return List.of(
-                new ReplicaStatus(new ShardId(1, 1, 0), ReplicaStatus.State.FOLLOWING, ticks, seqNo, 0, 0, 0, 0, null));
+                new ReplicaStatus(new ShardId(1, 1, 0), ReplicaStatus.Phase.STREAMING, ticks, seqNo, 0, 0, 0, 0, null));
     }
 
     @Test

@@ -1,6 +1,9 @@
 package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.channel.readpoint.ReplicaStatus.State;
+import dev.tidemark.channel.readpoint.WaitPolicy.Decision;
+import dev.tidemark.channel.readpoint.WaitPolicy.RegionMode;
+import dev.tidemark.channel.readpoint.WaitPolicy.ReplicaCondition;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -16,13 +19,14 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses the next read point from the replicas' reports, once. The choice affects only availability and lag: a read
  * is exact at any tick, because a replica answers only from a reader at that tick.
  *
- * <p>The point gives up an index's answers only to keep another index fresh. It therefore waits for every shard that is
+ * <p>An index returns 503 once the point has passed one of its shards, so the point passes a shard only to keep another index fresh.
+ * It therefore waits for every shard that is
  * about to reach it. During a catch-up no index is fresh, and a shard that is passed could not answer until the end, so the
  * point then waits for every shard that is neither lost nor passed already. {@code models/point_advance.pml} and {@code models/placement.pml} check this.
  */
@@ -40,20 +44,25 @@ final class CandidateSelector {
         ABSTAINS
     }
 
+    private record Observation(ReplicaCondition condition, Duration age) {
+        /** For a condition without a timeout. */
+        Observation(ReplicaCondition condition) {
+            this(condition, Duration.ZERO);
+        }
+    }
+
     private final String region;
     private final ReplicaTable table;
     private final LongFunction<Optional<Catalog>> catalogs;
     private final Tick point;
     private final Tick registerTick;
-    private final boolean catchingUp;
-    private final boolean hasGap;
-    private final Duration replayTimeout;
+    private final RegionMode regionMode;
     /** By shard and node. */
     private final Map<ShardId, Map<String, ReplicaStatus>> liveReplicas = new HashMap<>();
 
     /**
      * @param registerTick this relay's register, which may have been published although {@code point} is older
-     * @param replayTimeout how long a catch-up without a gap waits for a replica that replays far behind {@code point}
+     * @param modeByLag the mode that the lag implies; a gap in the log makes a short catch-up a long one
      */
     CandidateSelector(
             String region,
@@ -61,9 +70,7 @@ final class CandidateSelector {
             LongFunction<Optional<Catalog>> catalogs,
             Tick point,
             Tick registerTick,
-            boolean catchingUp,
-            Duration replayTimeout) {
-        this.catchingUp = catchingUp;
+            RegionMode modeByLag) {
         this.region = region;
         this.table = table;
         this.catalogs = catalogs;
@@ -73,30 +80,19 @@ final class CandidateSelector {
                 .forEach((node, replicas) -> replicas.forEach(replica -> liveReplicas
                         .computeIfAbsent(replica.shard(), _ -> new HashMap<>())
                         .put(node, replica)));
-        hasGap = detectGap();
-        this.replayTimeout = hasGap ? ReplicaTable.RETURN_TIMEOUT : replayTimeout;
-    }
-
-    /** Returns the newest tick after the point, and at or before {@code syncedTick}, that no shard blocks. */
-    Optional<Tick> selectCandidate(Tick syncedTick) {
-        return selectCandidate(syncedTick, table::mayReturn);
-    }
-
-    /** As {@link #selectCandidate(Tick)}, for a backlog that a silent node can replay soon after its return. */
-    Optional<Tick> selectCandidateAfterShortLag(Tick syncedTick) {
-        return selectCandidate(syncedTick, node -> hasGap && table.mayReturn(node));
+        regionMode = modeByLag == RegionMode.SHORT_CATCH_UP && detectGap() ? RegionMode.LONG_CATCH_UP : modeByLag;
     }
 
     /** Returns whether a replica shows that the catch-up passes a gap, and so may be long whatever the lag. */
     private boolean detectGap() {
-        return catchingUp
-                && liveReplicas.values().stream()
-                        .flatMap(replicas -> replicas.values().stream())
-                        .anyMatch(replica -> isServingDuringBackfill(replica)
-                                || (replica.heldTicks().contains(point) && replica.exactFromSeqNo() > point.seqNo()));
+        return liveReplicas.values().stream()
+                .flatMap(replicas -> replicas.values().stream())
+                .anyMatch(replica -> isServingDuringBackfill(replica)
+                        || (replica.heldTicks().contains(point) && replica.exactFromSeqNo() > point.seqNo()));
     }
 
-    private Optional<Tick> selectCandidate(Tick syncedTick, Predicate<String> mayReturn) {
+    /** Returns the newest tick after the point, and at or before {@code syncedTick}, that no shard blocks. */
+    Optional<Tick> selectCandidate(Tick syncedTick) {
         NavigableSet<Tick> ticks = new TreeSet<>(Comparator.comparingLong(Tick::seqNo));
         ticks.add(syncedTick);
         liveReplicas
@@ -108,7 +104,7 @@ final class CandidateSelector {
             if (tick.seqNo() <= point.seqNo()) {
                 break;
             }
-            Vote vote = collectRegionVote(tick, mayReturn);
+            Vote vote = collectRegionVote(tick, /* awaitsDownNodes= */ true);
             if (vote == Vote.HOLDS) {
                 return Optional.of(tick);
             }
@@ -121,11 +117,10 @@ final class CandidateSelector {
 
     /** Judges a peer's candidate only by what is reported: to a relay that has just started, every dead node may return. */
     boolean acceptsProposal(Tick tick) {
-        return collectRegionVote(tick, _ -> false) != Vote.BLOCKS;
+        return collectRegionVote(tick, /* awaitsDownNodes= */ false) != Vote.BLOCKS;
     }
 
-    /** {@code mayReturn} selects the nodes without a report for which a catch-up waits. */
-    private Vote collectRegionVote(Tick tick, Predicate<String> mayReturn) {
+    private Vote collectRegionVote(Tick tick, boolean awaitsDownNodes) {
         Catalog catalog = catalogs.apply(tick.catalogSeqNo()).orElse(null);
         if (catalog == null) {
             return Vote.ABSTAINS;
@@ -144,7 +139,7 @@ final class CandidateSelector {
                             .map(served -> served.getActiveGeneration(region).number() != generation.number())
                             .orElse(generation.publicNumber() > 1);
             Vote vote = index.listShards(generation).stream()
-                    .map(shard -> collectShardVote(index, shard, switching, tick, mayReturn))
+                    .map(shard -> collectShardVote(index, shard, switching, tick, awaitsDownNodes))
                     .max(Comparator.naturalOrder())
                     .orElseThrow();
             if (vote == Vote.BLOCKS) {
@@ -175,64 +170,71 @@ final class CandidateSelector {
     }
 
     private Vote collectShardVote(
-            IndexMetadata index, ShardId shard, boolean switching, Tick tick, Predicate<String> mayReturn) {
+            IndexMetadata index, ShardId shard, boolean switching, Tick tick, boolean awaitsDownNodes) {
         Generation generation = index.getActiveGeneration(region);
         List<String> placedNodes = generation.listReplicaNodes(region, shard.shardNumber());
         boolean existsAtPoint = index.getStartSeqNo() <= point.seqNo();
         boolean readAtPoint = existsAtPoint && !switching;
-        boolean awaitedInCatchUp = catchingUp && !table.hasPassedShard(point, shard);
-        Predicate<String> isReturning = node -> table.isLive(node) ? isReopening(node, shard) : mayReturn.test(node);
         Vote vote = collectVote(shard, placedNodes, tick);
-        if (vote != Vote.LOST) {
-            return vote == Vote.BLOCKS
-                            && readAtPoint
-                            && isFarBehindPoint(shard)
-                            && !(awaitedInCatchUp
-                                    && (hasAwaitedReplay(shard)
-                                            || placedNodes.stream().anyMatch(isReturning)))
-                    ? Vote.ABSTAINS
-                    : vote;
+        boolean advancing = vote == Vote.BLOCKS;
+        if (vote == Vote.HOLDS || (advancing && !readAtPoint)) {
+            return vote;
         }
         // I8: the point waits for each shard of a new generation that a live node is completing.
-        if ((!readAtPoint && !isRestoredAfterPoint(index) && isStarting(shard, generation))
-                || (awaitedInCatchUp && existsAtPoint && placedNodes.stream().anyMatch(isReturning))) {
+        if (!readAtPoint && !isRestoredAfterPoint(index) && isStarting(shard, generation)) {
             return Vote.BLOCKS;
         }
-        boolean answersAtPoint = switching
-                || getReplicas(shard).values().stream()
-                        .anyMatch(replica -> replica.heldTicks().contains(point));
-        return answersAtPoint ? Vote.ABSTAINS : Vote.LOST;
+        RegionMode mode = existsAtPoint && !table.isShardBehindReadPoint(point, shard) ? regionMode : RegionMode.FRESH;
+        Decision decision = Stream.concat(
+                        getReplicas(shard).keySet().stream(),
+                        placedNodes.stream().filter(node -> awaitsDownNodes || table.isLive(node)))
+                .map(node -> observeReplica(node, shard, placedNodes.contains(node), advancing))
+                .map(observation -> WaitPolicy.decideWait(observation.condition(), observation.age(), mode))
+                .max(Comparator.naturalOrder())
+                .orElse(Decision.PASS);
+        return switch (decision) {
+            case AWAIT -> Vote.BLOCKS;
+            case PASS_FOR_ANOTHER_INDEX -> Vote.ABSTAINS;
+            case PASS -> switching ? Vote.ABSTAINS : Vote.LOST;
+        };
+    }
+
+    /**
+     * @param placed false for a replica that has moved elsewhere, whose restart is not awaited
+     * @param advancing whether any replica of {@code shard} follows the stream, or backfills while it holds the point
+     */
+    private Observation observeReplica(String node, ShardId shard, boolean placed, boolean advancing) {
+        ReplicaStatus replica = getReplicas(shard).get(node);
+        if (replica == null) {
+            return table.isLive(node)
+                    ? new Observation(ReplicaCondition.UNREPORTED)
+                    : new Observation(ReplicaCondition.NODE_DOWN, table.getDowntime(node));
+        }
+        boolean nearPoint = ReplicaTable.isNearPoint(replica, point);
+        return switch (replica.phase()) {
+            case OPENING -> new Observation(ReplicaCondition.OPENING);
+            case STREAMING ->
+                nearPoint
+                        ? new Observation(ReplicaCondition.NEAR_POINT)
+                        : new Observation(ReplicaCondition.REPLAYING, table.getReplayAge(node, shard));
+            case BACKFILLING, BACKFILLING_GAP ->
+                new Observation(nearPoint && advancing ? ReplicaCondition.NEAR_POINT : ReplicaCondition.BACKFILLING);
+            case FAILED, OUT_OF_SPACE ->
+                new Observation(
+                        replica.heldTicks().contains(point)
+                                ? ReplicaCondition.FAILED_WITH_POINT
+                                : ReplicaCondition.FAILED,
+                        placed ? table.getFailureAge(node, shard) : WaitPolicy.RESTART_TIMEOUT);
+        };
     }
 
     private Map<String, ReplicaStatus> getReplicas(ShardId shard) {
         return liveReplicas.getOrDefault(shard, Map.of());
     }
 
-    /** Returns whether the live {@code node} may still open the point from its disk. A node that starts reports no replica at first. */
-    private boolean isReopening(String node, ShardId shard) {
-        ReplicaStatus replica = getReplicas(shard).get(node);
-        return replica == null || (replica.state() == State.FAILED && !table.hasFailedPersistently(node, shard));
-    }
-
-    /** Returns whether a replica is opening, or within the replay timeout. One with an empty disk replays its whole index. */
-    private boolean hasAwaitedReplay(ShardId shard) {
-        return getReplicas(shard).entrySet().stream()
-                .anyMatch(entry -> entry.getValue().state() == State.FOLLOWING
-                        && !table.hasReplayedFor(entry.getKey(), shard, replayTimeout));
-    }
-
-    /** Returns whether every replica of {@code shard} is still opening, or replaying what the point has long passed. */
-    private boolean isFarBehindPoint(ShardId shard) {
-        return getReplicas(shard).values().stream()
-                .filter(replica -> replica.state() != State.FAILED)
-                .map(ReplicaStatus::heldTicks)
-                .allMatch(ticks -> ticks.isEmpty()
-                        || ReplicaTable.isFarBehind(ticks.getLast().number(), point));
-    }
-
     private boolean isStarting(ShardId shard, Generation generation) {
         long failedCount = getReplicas(shard).values().stream()
-                .filter(replica -> replica.state() == State.FAILED)
+                .filter(replica -> replica.getState() == State.FAILED)
                 .count();
         return generation.listReplicaNodes(region, shard.shardNumber()).stream()
                         .filter(table::isLive)
@@ -246,7 +248,7 @@ final class CandidateSelector {
         boolean counted = false;
         for (Map.Entry<String, ReplicaStatus> entry : replicas.entrySet()) {
             ReplicaStatus replica = entry.getValue();
-            if (replica.state() != State.FOLLOWING
+            if (replica.getState() != State.FOLLOWING
                     && !isServingDuringBackfill(replica)
                     && !replica.heldTicks().contains(tick)) {
                 continue;
@@ -277,7 +279,7 @@ final class CandidateSelector {
     }
 
     private boolean isServingDuringBackfill(ReplicaStatus replica) {
-        return replica.state() == State.BACKFILLING
+        return replica.getState() == State.BACKFILLING
                 && !replica.heldTicks().isEmpty()
                 && replica.getNewestHeldSeqNo() >= point.seqNo();
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.channel.readpoint.RegisterProtocol.PointProposal;
+import dev.tidemark.channel.readpoint.WaitPolicy.RegionMode;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Tick;
@@ -74,13 +75,9 @@ final class PointProposer {
                 register.getStore()::findCatalog,
                 point,
                 state.tick(),
-                isCatchingUp(point),
-                hasShortLag(point) ? ReplicaTable.SHORT_REPLAY_TIMEOUT : ReplicaTable.RETURN_TIMEOUT);
+                getModeByLag(point));
         if (mayPropose) {
-            Optional<Tick> candidate = hasShortLag(point)
-                    ? selector.selectCandidateAfterShortLag(syncedTick)
-                    : selector.selectCandidate(syncedTick);
-            candidate
+            selector.selectCandidate(syncedTick)
                     .filter(tick -> tick.seqNo() > proposedTick.seqNo())
                     .ifPresent(tick -> maybeSendProposal(tick, history));
         }
@@ -121,16 +118,15 @@ final class PointProposer {
         }
     }
 
-    /** Returns whether the wait for a silent node could exceed the lag itself. */
-    private boolean hasShortLag(Tick point) {
+    /** A relay does not confirm a point below its minimum read position, so such a point is not worth keeping. */
+    private RegionMode getModeByLag(Tick point) {
         Long lagNanos = freshness.findLagNanos(point);
-        return lagNanos != null && lagNanos < ReplicaTable.RETURN_TIMEOUT.toNanos();
-    }
-
-    /** A relay does not confirm a point below its floor, so such a point is not worth keeping. */
-    private boolean isCatchingUp(Tick point) {
-        Long lagNanos = freshness.findLagNanos(point);
-        return register.hasReachedFloor()
-                && (lagNanos == null || lagNanos > loop.scaleTimeout(MAX_FRESH_LAG.toNanos()));
+        if (!register.hasReachedFloor()
+                || (lagNanos != null && lagNanos <= loop.scaleTimeout(MAX_FRESH_LAG.toNanos()))) {
+            return RegionMode.FRESH;
+        }
+        return lagNanos != null && lagNanos < WaitPolicy.RESTART_TIMEOUT.toNanos()
+                ? RegionMode.SHORT_CATCH_UP
+                : RegionMode.LONG_CATCH_UP;
     }
 }

@@ -163,7 +163,7 @@ public final class ReadPointService implements RelayObserver {
     }
 
     @Override
-    public long getReplayFloorSeqNo() {
+    public long getMinRetainedSeqNo() {
         return register.isVoting() || register.getVotingSet().version() < 0
                 ? store.getPendingState().replayFloorSeqNo()
                 : Long.MAX_VALUE;
@@ -310,7 +310,7 @@ public final class ReadPointService implements RelayObserver {
 
     private void publishPoint(Tick point) {
         timeline.recordTick(Stage.PUBLISHED, point);
-        store.raiseHints(point, computeReplayFloorSeqNo());
+        store.raiseHints(point, computeMinRetainedSeqNo());
         freshness.discardSamplesBefore(point);
         if (point.catalogSeqNo() > 0 && store.findCatalog(point.catalogSeqNo()).isEmpty()) {
             peerCatalogs
@@ -320,11 +320,11 @@ public final class ReadPointService implements RelayObserver {
     }
 
     /** The floor passes a point that waits for a backfill, because no replica replays the log from there. */
-    private long computeReplayFloorSeqNo() {
+    private long computeMinRetainedSeqNo() {
         // I5: while home is unreachable, the log is the only way back to the point for a replica that restarts.
         return homeReachable
                 ? Math.min(
-                        replicas.getReplayFloorSeqNo(context.getTopology().listNodes(region, Role.INDEX)),
+                        replicas.getMinRetainedSeqNo(context.getTopology().listNodes(region, Role.INDEX)),
                         register.getSyncedTick().seqNo())
                 : store.getPendingState().replayFloorSeqNo();
     }
@@ -353,7 +353,7 @@ public final class ReadPointService implements RelayObserver {
         }
         sendProbe();
         // On full disks an exchange may end only after retention has freed space.
-        store.raiseHints(getPublishedTick(), computeReplayFloorSeqNo());
+        store.raiseHints(getPublishedTick(), computeMinRetainedSeqNo());
         // The exchange of a candidate also renews the point and its lag.
         if (!exchangedSinceProbe) {
             runExchange(Tick.ZERO);

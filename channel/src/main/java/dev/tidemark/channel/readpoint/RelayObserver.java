@@ -13,7 +13,7 @@ public interface RelayObserver {
     void onSyncedTick(Tick tick);
 
     /** Returns the position after which the relay must keep its log, whatever the retention limit. */
-    long getReplayFloorSeqNo();
+    long getMinRetainedSeqNo();
 
     /** Returns the read point from an exchange that begins after this call, or fails without a majority. Thread-safe. */
     CompletableFuture<Tick> fetchReadPoint();

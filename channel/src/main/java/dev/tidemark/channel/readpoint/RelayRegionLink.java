@@ -102,7 +102,7 @@ public final class RelayRegionLink implements RegionLink {
     public synchronized void updateReplica(ReplicaStatus status) {
         ReplicaStatus previous = replicas.put(status.shard(), status);
         if (previous == null
-                || previous.state() != status.state()
+                || previous.getState() != status.getState()
                 || previous.getNewestHeldSeqNo() != status.getNewestHeldSeqNo()) {
             scheduleReport();
         }

@@ -1,8 +1,7 @@
 package dev.tidemark.channel.readpoint;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonFormat.Shape;
-import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import java.util.ArrayList;
@@ -11,50 +10,85 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one replica, as its index node reports it. Its wire form has no field names, which would be most of it.
+ * The state of one replica, as its index node reports it.
  *
  * @param heldTicks the ticks at which it has an exact, open reader, ascending. A tick past a backfill or a peer copy
  *     is listed only once an exact commit precedes it.
  * @param appliedSeqNo how far it has applied the stream, for flow control. It also advances between ticks.
- * @param replayFloorSeqNo the position of the oldest commit that it may reopen; relays keep the log from there
+ * @param minRetainedSeqNo the position of the oldest commit that it may reopen; relays keep the log from there
  * @param exactFromSeqNo the position of its first exact commit after its latest backfill, or 0
  * @param documentsDone the documents that the current backfill has copied; otherwise the live document count
  * @param documentsTotal the estimated total of {@code documentsDone}
- * @param unindexedDocumentError names a stored document that this generation's mapping rejects, or the cause of {@link #isOutOfSpace}.
+ * @param rebuildError names a stored document that this generation's mapping rejects, or the cause of {@link Phase#OUT_OF_SPACE}
  */
-@JsonFormat(shape = Shape.ARRAY)
 public record ReplicaStatus(
-        @JsonFormat(shape = Shape.ARRAY) ShardId shard,
-        State state,
-        @JsonFormat(shape = Shape.ARRAY) List<Tick> heldTicks,
+        ShardId shard,
+        Phase phase,
+        List<Tick> heldTicks,
         long appliedSeqNo,
-        long replayFloorSeqNo,
+        long minRetainedSeqNo,
         long exactFromSeqNo,
         long documentsDone,
         long documentsTotal,
-        @Nullable String unindexedDocumentError) {
-
-    private static final String OUT_OF_SPACE_PREFIX = "too little disk space on node ";
+        @Nullable String rebuildError) {
 
     /** What the replica is doing. */
-    public enum State {
-        /** Opening its commit, or exact and applying the stream. */
-        FOLLOWING,
-        /** Backfilling, copying from a peer, or waiting for either. It may still hold ticks from before. */
+    public enum Phase {
+        /** It holds no tick yet, and opens its storage or a commit. */
+        OPENING,
+        /** It is exact and applies the stream. It holds a tick, unless it has only begun to replay its index from the creation. */
+        STREAMING,
+        /** It backfills, copies from a peer, or waits for either. It may still hold ticks from before. */
         BACKFILLING,
-        /** Unusable until it has been restored. */
+        /** As {@link #BACKFILLING}, with the documents from before a gap in the log. */
+        BACKFILLING_GAP,
+        /** It is closed until it is reopened. It may still hold ticks from before. */
+        FAILED,
+        /** It does not serve, has been deleted, and is restored only once more disk space is free. */
+        OUT_OF_SPACE
+    }
+
+    /** A group of phases that routing, placement and cutovers treat alike. */
+    public enum State {
+        FOLLOWING,
+        BACKFILLING,
         FAILED
     }
 
     public static ReplicaStatus createOutOfSpace(ShardId shard, String node) {
-        String error = OUT_OF_SPACE_PREFIX + "[" + node + "] for shard " + shard.shardNumber();
-        return new ReplicaStatus(shard, State.FAILED, List.of(), 0, 0, 0, 0, 0, error);
+        String error = "too little disk space on node [" + node + "] for shard " + shard.shardNumber();
+        return new ReplicaStatus(shard, Phase.OUT_OF_SPACE, List.of(), 0, 0, 0, 0, 0, error);
     }
 
-    /** Returns whether the node has deleted this replica, which does not serve, and restores it only once more space is free. */
-    @JsonIgnore
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static ReplicaStatus decodeStatus(LegacyReplicaStatus encoded) {
+        return encoded.decodeStatus();
+    }
+
+    @JsonValue
+    LegacyReplicaStatus encodeStatus() {
+        return LegacyReplicaStatus.encodeStatus(this);
+    }
+
+    public State getState() {
+        return switch (phase) {
+            case OPENING, STREAMING -> State.FOLLOWING;
+            case BACKFILLING, BACKFILLING_GAP -> State.BACKFILLING;
+            case FAILED, OUT_OF_SPACE -> State.FAILED;
+        };
+    }
+
     public boolean isOutOfSpace() {
-        return unindexedDocumentError != null && unindexedDocumentError.startsWith(OUT_OF_SPACE_PREFIX);
+        return phase == Phase.OUT_OF_SPACE;
+    }
+
+    /** Of a shard's replicas, that with the highest priority runs the backfill. An empty one has priority 0. */
+    public static long computeBackfillPriority(Phase phase, long documentsDone) {
+        return Math.max(documentsDone, phase == Phase.BACKFILLING_GAP ? 1 : 0);
+    }
+
+    public long getBackfillPriority() {
+        return computeBackfillPriority(phase, documentsDone);
     }
 
     /** Returns this status with only the oldest tick, the newest, and {@code point} if it is held. */
@@ -77,14 +111,14 @@ public record ReplicaStatus(
         }
         return new ReplicaStatus(
                 shard,
-                state,
+                phase,
                 ticks,
                 appliedSeqNo,
-                replayFloorSeqNo,
+                minRetainedSeqNo,
                 exactFromSeqNo,
                 documentsDone,
                 documentsTotal,
-                unindexedDocumentError);
+                rebuildError);
     }
 
     public long getNewestHeldSeqNo() {

@@ -26,19 +26,13 @@ final class ReplicaTable {
     /** The log is kept this long for a node that is not live, whatever the retention limit. */
     private static final Duration REPORT_RETENTION = Duration.ofMinutes(1);
 
-    /** A catch-up waits this long for a replica that has failed or stopped reporting, which covers a restart. */
-    static final Duration RETURN_TIMEOUT = Duration.ofSeconds(45);
-
-    /** After a short lag, a catch-up waits this long for a replay to near the point, which covers one commit interval. */
-    static final Duration SHORT_REPLAY_TIMEOUT = Duration.ofSeconds(5);
-
     /**
      * The point waits for a shard that is up to this far behind it, which is 2 s at the highest tick rate. A second copy
-     * that takes over is often that far behind, and its index answers nothing while it pursues a moving point.
+     * that takes over is often that far behind, and its index returns 503 until it reaches the point.
      */
     private static final int MAX_AWAITED_TICK_COUNT = 40;
 
-    /** The first and the last report of a replica's failures, of which none was {@link #RETURN_TIMEOUT} after the previous. */
+    /** The first and the last report of a replica's failures, of which none was {@link WaitPolicy#RESTART_TIMEOUT} after the previous. */
     private record FailurePeriod(long startNanos, long endNanos) {}
 
     private record ReceivedReport(long nanoTime, ReplicaReport report) {}
@@ -102,7 +96,7 @@ final class ReplicaTable {
             }
         }
         for (ReplicaStatus replica : report.replicas()) {
-            if (replica.state() == ReplicaStatus.State.FAILED) {
+            if (replica.getState() == ReplicaStatus.State.FAILED) {
                 failurePeriods.merge(
                         new ReplicaId(node, replica.shard()),
                         new FailurePeriod(now, now),
@@ -132,26 +126,28 @@ final class ReplicaTable {
                 .forEach(id -> replayStartNanoTimes.put(id, previousNanoTimes.getOrDefault(id, loop.getNanoTime()))));
     }
 
-    /** A replica without a tick is opening a commit, unless it is in its first step from the creation of its index. */
     private static boolean isReplayingFarBehind(ReplicaStatus replica, Tick point) {
-        return replica.state() == ReplicaStatus.State.FOLLOWING
-                && (replica.heldTicks().isEmpty()
-                        ? replica.appliedSeqNo() == replica.shard().indexId()
-                        : isFarBehind(replica.heldTicks().getLast().number(), point));
+        return replica.phase() == ReplicaStatus.Phase.STREAMING && !isNearPoint(replica, point);
     }
 
-    /** Returns whether the replica has been open and far behind the point for {@code timeout}. */
-    boolean hasReplayedFor(String node, ShardId shard, Duration timeout) {
-        Long startNanos = replayStartNanoTimes.get(new ReplicaId(node, shard));
-        return startNanos != null && loop.getNanoTime() - startNanos >= loop.scaleTimeout(timeout.toNanos());
+    static boolean isNearPoint(ReplicaStatus replica, Tick point) {
+        return !replica.heldTicks().isEmpty()
+                && !isFarBehind(replica.heldTicks().getLast().number(), point);
+    }
+
+    /** Returns how long the replica has been replaying far behind the point, divided by the loop's timeout scale. */
+    Duration getReplayAge(String node, ShardId shard) {
+        Duration age = getAge(replayStartNanoTimes.getOrDefault(new ReplicaId(node, shard), loop.getNanoTime()));
+        long unitNanos = Duration.ofSeconds(1).toNanos();
+        return age.multipliedBy(unitNanos).dividedBy(loop.scaleTimeout(unitNanos));
     }
 
     /** Returns whether this relay has seen the point move far past every replica of {@code shard}. */
-    boolean hasPassedShard(Tick point, ShardId shard) {
+    boolean isShardBehindReadPoint(Tick point, ShardId shard) {
         return isFarBehind(Math.max(firstPointNumber, highestTickNumbers.getOrDefault(shard, 0L)), point);
     }
 
-    static boolean isFarBehind(long tickNumber, Tick point) {
+    private static boolean isFarBehind(long tickNumber, Tick point) {
         return tickNumber < point.number() - MAX_AWAITED_TICK_COUNT;
     }
 
@@ -159,7 +155,7 @@ final class ReplicaTable {
         reports.values().removeIf(received -> !isWithinMaxAge(received.nanoTime(), REPORT_RETENTION));
         behindNanoTimes.values().removeIf(nanoTime -> !isWithinMaxAge(nanoTime, REJOIN_DELAY));
         liveNanoTimes.keySet().retainAll(reports.keySet());
-        failurePeriods.values().removeIf(period -> !isWithinMaxAge(period.endNanos(), RETURN_TIMEOUT));
+        failurePeriods.values().removeIf(period -> !isWithinMaxAge(period.endNanos(), WaitPolicy.RESTART_TIMEOUT));
         leadingSeqNos
                 .keySet()
                 .retainAll(streamReportedReplicas().map(ReplicaStatus::shard).collect(Collectors.toSet()));
@@ -179,16 +175,21 @@ final class ReplicaTable {
                 && loop.getNanoTime() - received.nanoTime() < getLivenessTimeoutNanos();
     }
 
-    /** Returns whether {@code node} was live within the return timeout, or this relay has not had reports for that long. */
-    boolean mayReturn(String node) {
-        return isWithinMaxAge(firstReportNanos, RETURN_TIMEOUT)
-                || isWithinMaxAge(liveNanoTimes.getOrDefault(node, firstReportNanos), RETURN_TIMEOUT);
+    /** Returns the time since {@code node} was live, at most that for which this relay has had reports. */
+    Duration getDowntime(String node) {
+        Duration observedTime = getAge(firstReportNanos);
+        Duration downtime = getAge(liveNanoTimes.getOrDefault(node, firstReportNanos));
+        return downtime.compareTo(observedTime) < 0 ? downtime : observedTime;
     }
 
-    /** Returns whether the replica has kept failing for the return timeout. */
-    boolean hasFailedPersistently(String node, ShardId shard) {
+    /** Returns how long the replica has kept failing. */
+    Duration getFailureAge(String node, ShardId shard) {
         FailurePeriod period = failurePeriods.get(new ReplicaId(node, shard));
-        return period != null && !isWithinMaxAge(period.startNanos(), RETURN_TIMEOUT);
+        return period == null ? Duration.ZERO : getAge(period.startNanos());
+    }
+
+    private Duration getAge(long nanoTime) {
+        return Duration.ofNanos(loop.getNanoTime() - nanoTime);
     }
 
     /** Returns whether this relay has only just started, resumed or been reconnected, so that a live node may seem dead. */
@@ -229,7 +230,7 @@ final class ReplicaTable {
     }
 
     /** Returns the oldest position that a replica may replay from; 0 until every node has had time to report. */
-    long getReplayFloorSeqNo(List<String> indexNodes) {
+    long getMinRetainedSeqNo(List<String> indexNodes) {
         if (!reports.keySet().containsAll(indexNodes) && isWithinMaxAge(startNanoTime, REPORT_RETENTION)) {
             return 0;
         }
@@ -237,8 +238,8 @@ final class ReplicaTable {
                 .filter(entry ->
                         isWithinMaxAge(liveNanoTimes.getOrDefault(entry.getKey(), startNanoTime), REPORT_RETENTION))
                 .flatMap(entry -> entry.getValue().report().replicas().stream())
-                .filter(replica -> replica.state() != ReplicaStatus.State.FAILED)
-                .mapToLong(ReplicaStatus::replayFloorSeqNo)
+                .filter(replica -> replica.getState() != ReplicaStatus.State.FAILED)
+                .mapToLong(ReplicaStatus::minRetainedSeqNo)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }

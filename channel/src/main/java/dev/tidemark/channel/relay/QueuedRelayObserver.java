@@ -15,7 +15,7 @@ public final class QueuedRelayObserver implements RelayObserver {
     private final EventLoop loop;
 
     /** Keeps the whole log until the observer has had the first catalog. */
-    private volatile long replayFloorSeqNo;
+    private volatile long minRetainedSeqNo;
 
     private boolean polling;
 
@@ -43,8 +43,8 @@ public final class QueuedRelayObserver implements RelayObserver {
 
     /** An outdated floor has the same effect as a replica's report that is still on its way. */
     @Override
-    public long getReplayFloorSeqNo() {
-        return replayFloorSeqNo;
+    public long getMinRetainedSeqNo() {
+        return minRetainedSeqNo;
     }
 
     @Override
@@ -53,6 +53,6 @@ public final class QueuedRelayObserver implements RelayObserver {
     }
 
     private void pollFloor() {
-        replayFloorSeqNo = observer.getReplayFloorSeqNo();
+        minRetainedSeqNo = observer.getMinRetainedSeqNo();
     }
 }

@@ -89,7 +89,7 @@ public final class RelayRole implements AutoCloseable {
     }
 
     private void startFeed(RoleContext context, SegmentLog log, HomeClient home, RelayObserver observer) {
-        log.setRetentionFloor(observer::getReplayFloorSeqNo);
+        log.setRetentionFloor(observer::getMinRetainedSeqNo);
         log.setSyncListener(checkpoint -> observer.onSyncedTick(checkpoint.tick()));
         context.endpoint().onRequest(DeleteScan.class, context.loop(), (_, scan) -> scan.readPage(log));
         context.endpoint().onRequest(CatalogLookup.class, context.loop(), (_, lookup) -> lookup.readCatalog(log));

@@ -1,10 +1,11 @@
 package dev.tidemark.channel.readpoint;
 
-import static dev.tidemark.channel.readpoint.ReplicaStatus.State.BACKFILLING;
-import static dev.tidemark.channel.readpoint.ReplicaStatus.State.FOLLOWING;
+import static dev.tidemark.channel.readpoint.ReplicaStatus.Phase.BACKFILLING;
+import static dev.tidemark.channel.readpoint.ReplicaStatus.Phase.STREAMING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
+import dev.tidemark.channel.readpoint.WaitPolicy.RegionMode;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -35,16 +36,16 @@ class CandidateSelectorTest {
 
     @Test
     void selectsTheNewestTickThatAllCurrentReplicasHold() {
-        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5, 6), createReplica(1, 1, FOLLOWING, 0, 3, 4, 6));
-        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5));
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4, 5, 6), createReplica(1, 1, STREAMING, 0, 3, 4, 6));
+        report("index-2", createReplica(1, 0, STREAMING, 0, 3, 4, 5));
         assertThat(selectTickNumber(10)).contains(4L);
         assertThat(selectTickNumber(POINT)).isEmpty();
     }
 
     @Test
     void stopsWaitingForAReplicaThatIsBehind() {
-        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4));
-        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3));
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4));
+        report("index-2", createReplica(1, 0, STREAMING, 0, 3));
         assertThat(selectTickNumber(10)).isEmpty();
         simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
         assertThat(selectTickNumber(10)).contains(4L);
@@ -52,25 +53,25 @@ class CandidateSelectorTest {
 
     @Test
     void waitsAgainOnlyForAReplicaThatHasKeptUp() {
-        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4));
-        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3));
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4));
+        report("index-2", createReplica(1, 0, STREAMING, 0, 3));
         simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
-        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5));
-        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3, 4));
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4, 5));
+        report("index-2", createReplica(1, 0, STREAMING, 0, 3, 4));
         assertThat(selectTickNumber(10)).contains(5L);
 
-        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5));
+        report("index-2", createReplica(1, 0, STREAMING, 0, 3, 4, 5));
         simulation.runFor(ReplicaTable.REJOIN_DELAY);
-        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5, 6));
-        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5));
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4, 5, 6));
+        report("index-2", createReplica(1, 0, STREAMING, 0, 3, 4, 5));
         assertThat(selectTickNumber(10)).contains(5L);
     }
 
     @Test
     void waitsForALiveShardButNotForADeadOne() {
-        report("index-2", createReplica(1, 1, FOLLOWING, 0, 3));
+        report("index-2", createReplica(1, 1, STREAMING, 0, 3));
         simulation.runFor(LivenessTimeouts.INDEX_NODE_TIMEOUT.minusMillis(1));
-        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4));
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4));
         assertThat(selectTickNumber(10)).isEmpty();
         simulation.runFor(Duration.ofMillis(2));
         assertThat(selectTickNumber(10)).contains(4L);
@@ -78,17 +79,17 @@ class CandidateSelectorTest {
 
     @Test
     void passesACutoverOnlyWhenEveryNewShardHoldsTheTick() {
-        ReplicaStatus oldShard = createReplica(1, 0, FOLLOWING, 0, 19, 20);
-        ReplicaStatus newShard = createReplica(2, 0, FOLLOWING, 0, 19, 20);
+        ReplicaStatus oldShard = createReplica(1, 0, STREAMING, 0, 19, 20);
+        ReplicaStatus newShard = createReplica(2, 0, STREAMING, 0, 19, 20);
         report("index-1", oldShard, newShard);
         assertThat(selectTickNumber(30)).contains(19L);
-        report("index-1", oldShard, newShard, createReplica(2, 1, FOLLOWING, 0, 20));
+        report("index-1", oldShard, newShard, createReplica(2, 1, STREAMING, 0, 20));
         assertThat(selectTickNumber(30)).contains(CUTOVER);
     }
 
     @Test
     void goesOnWithoutADeadShardOnceTheRegisterHasPassedItsCutover() {
-        report("index-1", createReplica(2, 0, FOLLOWING, 0, 20, 21));
+        report("index-1", createReplica(2, 0, STREAMING, 0, 20, 21));
         assertThat(selectTickNumber(30)).isEmpty();
         registerTick = createTick(CUTOVER);
         assertThat(selectTickNumber(30)).contains(21L);
@@ -96,17 +97,17 @@ class CandidateSelectorTest {
 
     @Test
     void endsACatchUpOnlyWhenTwoReplicasHaveFinished() {
-        report("index-1", createReplica(1, 0, FOLLOWING, 9, 3, 9, 10));
+        report("index-1", createReplica(1, 0, STREAMING, 9, 3, 9, 10));
         report("index-2", createReplica(1, 0, BACKFILLING, 0, 3));
         simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
         assertThat(selectTickNumber(10)).isEmpty();
-        report("index-2", createReplica(1, 0, FOLLOWING, 9, 3, 9, 10));
+        report("index-2", createReplica(1, 0, STREAMING, 9, 3, 9, 10));
         assertThat(selectTickNumber(10)).contains(10L);
     }
 
     @Test
     void endsACatchUpWithoutAReplicaThatHasMovedElsewhere() {
-        report("index-1", createReplica(1, 0, FOLLOWING, 9, 3, 9, 10));
+        report("index-1", createReplica(1, 0, STREAMING, 9, 3, 9, 10));
         report("former-holder", createReplica(1, 0, BACKFILLING, 0, 3));
         simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
         assertThat(selectTickNumber(10)).contains(10L);
@@ -115,25 +116,25 @@ class CandidateSelectorTest {
     @Test
     void passesACutoverForAnotherIndexOnlyIfNoLiveNodeCompletesTheShard() {
         reportOtherIndex(19, 20, 21);
-        ReplicaStatus oldShard = createReplica(1, 0, FOLLOWING, 0, 19, 20, 21);
-        ReplicaStatus newShard = createReplica(2, 0, FOLLOWING, 0, 19, 20, 21);
+        ReplicaStatus oldShard = createReplica(1, 0, STREAMING, 0, 19, 20, 21);
+        ReplicaStatus newShard = createReplica(2, 0, STREAMING, 0, 19, 20, 21);
         report("index-1", oldShard, newShard, createReplica(2, 1, BACKFILLING, 0));
         assertThat(selectTickNumber(30)).contains(19L);
 
-        report("index-1", oldShard, newShard, createReplica(2, 1, ReplicaStatus.State.FAILED, 0));
+        report("index-1", oldShard, newShard, createReplica(2, 1, ReplicaStatus.Phase.FAILED, 0));
         assertThat(selectTickNumber(30)).contains(21L);
     }
 
     @Test
     void waitsForAShardThatReplaysOnlyNearThePointOrIfNoOtherIndexCanAdvance() {
         point = createTick(65);
-        report("index-1", createReplica(2, 0, FOLLOWING, 0, 65, 66), createReplica(2, 1, FOLLOWING, 0, 24));
+        report("index-1", createReplica(2, 0, STREAMING, 0, 65, 66), createReplica(2, 1, STREAMING, 0, 24));
         assertThat(selectTickNumber(68)).isEmpty();
 
         reportOtherIndex(65, 66);
         assertThat(selectTickNumber(68)).contains(66L);
 
-        report("index-1", createReplica(2, 0, FOLLOWING, 0, 65, 66), createReplica(2, 1, FOLLOWING, 0, 25));
+        report("index-1", createReplica(2, 0, STREAMING, 0, 65, 66), createReplica(2, 1, STREAMING, 0, 25));
         assertThat(selectTickNumber(68)).isEmpty();
     }
 
@@ -142,7 +143,10 @@ class CandidateSelectorTest {
         catchingUp = true;
         point = createTick(CUTOVER);
         reportOtherIndex(CUTOVER, 5_000);
-        report("index-1", createReplica(2, 0, FOLLOWING, 0), createReplica(2, 1, FOLLOWING, 0));
+        report(
+                "index-1",
+                createReplica(2, 0, ReplicaStatus.Phase.OPENING, 0),
+                createReplica(2, 1, ReplicaStatus.Phase.OPENING, 0));
 
         assertThat(selectTickNumber(5_000)).isEmpty();
     }
@@ -159,20 +163,20 @@ class CandidateSelectorTest {
         catchingUp = true;
         assertWaitsForReturnTimeout(() -> SimulatedRegion.INDEX_NODES.forEach(node -> report(
                 node,
-                createReplica(1, 0, ReplicaStatus.State.FAILED, 0),
-                createReplica(1, 1, FOLLOWING, 0, POINT, 9))));
+                createReplica(1, 0, ReplicaStatus.Phase.FAILED, 0),
+                createReplica(1, 1, STREAMING, 0, POINT, 9))));
     }
 
     @Test
     void waitsDuringACatchUpForAReplayFarBehindThePointUntilTheTimeout() {
         catchingUp = true;
         point = createTick(100);
-        for (long second = 0; second <= ReplicaTable.RETURN_TIMEOUT.toSeconds(); second++) {
+        for (long second = 0; second <= WaitPolicy.RESTART_TIMEOUT.toSeconds(); second++) {
             assertThat(selectTickNumber(101)).isEmpty();
             simulation.runFor(Duration.ofSeconds(1));
             reportOtherIndex(100, 101);
             SimulatedRegion.INDEX_NODES.forEach(
-                    node -> report(node, createReplica(2, 0, FOLLOWING, 0, 30), createReplica(2, 1, FOLLOWING, 0, 30)));
+                    node -> report(node, createReplica(2, 0, STREAMING, 0, 30), createReplica(2, 1, STREAMING, 0, 30)));
             table.observePoint(point);
         }
 
@@ -204,7 +208,7 @@ class CandidateSelectorTest {
     void acceptsAProposalUnlessAReportedShardLacksIt() {
         catchingUp = true;
         assertThat(createSelector().acceptsProposal(createTick(9))).isTrue();
-        report("index-1", createReplica(1, 0, FOLLOWING, 0, POINT, 4));
+        report("index-1", createReplica(1, 0, STREAMING, 0, POINT, 4));
         assertThat(createSelector().acceptsProposal(createTick(9))).isFalse();
     }
 
@@ -212,8 +216,8 @@ class CandidateSelectorTest {
     void passesAFailedShardThatHoldsThePointOnlyForAnotherIndex() {
         report(
                 "index-1",
-                createReplica(1, 0, ReplicaStatus.State.FAILED, 0, POINT),
-                createReplica(1, 1, FOLLOWING, 0, POINT, 4));
+                createReplica(1, 0, ReplicaStatus.Phase.FAILED, 0, POINT),
+                createReplica(1, 1, STREAMING, 0, POINT, 4));
         assertThat(selectTickNumber(10)).isEmpty();
         reportOtherIndex(POINT, 4);
         assertThat(selectTickNumber(10)).contains(4L);
@@ -231,8 +235,8 @@ class CandidateSelectorTest {
     void passesTheDeletionOfAnIndexAlthoughEveryOtherIndexHasAFullDisk() {
         report(
                 "index-1",
-                createReplica(1, 0, ReplicaStatus.State.FAILED, 0, POINT),
-                createReplica(1, 1, ReplicaStatus.State.FAILED, 0, POINT));
+                createReplica(1, 0, ReplicaStatus.Phase.FAILED, 0, POINT),
+                createReplica(1, 1, ReplicaStatus.Phase.FAILED, 0, POINT));
         Optional<Catalog> afterDeletion = findCatalog(1);
         reportOtherIndex(POINT);
         catalogs = seqNo -> seqNo == 1 ? findCatalog(1) : afterDeletion;
@@ -251,19 +255,19 @@ class CandidateSelectorTest {
     void keepsTheLogOnlyForAMinuteForANodeThatReportsButIsNotLive() {
         List<String> nodes = List.of("index-1");
         ReplicaStatus replica =
-                new ReplicaStatus(SimulatedRegion.SHARD, FOLLOWING, List.of(point), 30, 20, 0, 0, 0, null);
+                new ReplicaStatus(SimulatedRegion.SHARD, STREAMING, List.of(point), 30, 20, 0, 0, 0, null);
         report("index-1", replica);
         for (long expectedSeqNo : List.of(20L, Long.MAX_VALUE)) {
             simulation.runFor(Duration.ofSeconds(40));
             table.addReport("index-1", new ReplicaReport(0, 0, false, ServedPosition.NONE, List.of(replica)));
             table.discardExpiredEntries();
-            assertThat(table.getReplayFloorSeqNo(nodes)).isEqualTo(expectedSeqNo);
+            assertThat(table.getMinRetainedSeqNo(nodes)).isEqualTo(expectedSeqNo);
         }
     }
 
     private void assertWaitsForReturnTimeout(Runnable reporter) {
         Duration interval = Duration.ofMillis(500);
-        for (long remaining = ReplicaTable.RETURN_TIMEOUT.dividedBy(interval); remaining >= 0; remaining--) {
+        for (long remaining = WaitPolicy.RESTART_TIMEOUT.dividedBy(interval); remaining >= 0; remaining--) {
             reporter.run();
             reportOtherIndex(POINT, 9);
             table.discardExpiredEntries();
@@ -285,17 +289,17 @@ class CandidateSelectorTest {
         Catalog catalog =
                 Catalog.create(1, History.EMPTY, new Topology("us", List.of()), List.of(rolledBack), Settings.DEFAULTS);
         catalogs = seqNo -> Optional.of(catalog).filter(_ -> seqNo > 0);
-        report("former-holder", createReplica(1, 0, FOLLOWING, 0, 4));
+        report("former-holder", createReplica(1, 0, STREAMING, 0, 4));
         assertThat(selectTickNumber(10)).isEmpty();
 
-        report("index-1", createReplica(1, 1, FOLLOWING, 0, 4));
+        report("index-1", createReplica(1, 1, STREAMING, 0, 4));
         assertThat(selectTickNumber(10)).contains(4L);
     }
 
     private void reportOtherIndex(long... tickNumbers) {
         hasOtherIndex = true;
-        List<Tick> ticks = createReplica(1, 0, FOLLOWING, 0, tickNumbers).heldTicks();
-        report("other-holder", new ReplicaStatus(new ShardId(2, 1, 0), FOLLOWING, ticks, 0, 0, 0, 0, 0, null));
+        List<Tick> ticks = createReplica(1, 0, STREAMING, 0, tickNumbers).heldTicks();
+        report("other-holder", new ReplicaStatus(new ShardId(2, 1, 0), STREAMING, ticks, 0, 0, 0, 0, 0, null));
     }
 
     private Optional<Long> selectTickNumber(long syncedTickNumber) {
@@ -304,7 +308,12 @@ class CandidateSelectorTest {
 
     private CandidateSelector createSelector() {
         return new CandidateSelector(
-                SimulatedRegion.REGION, table, catalogs, point, registerTick, catchingUp, ReplicaTable.RETURN_TIMEOUT);
+                SimulatedRegion.REGION,
+                table,
+                catalogs,
+                point,
+                registerTick,
+                catchingUp ? RegionMode.LONG_CATCH_UP : RegionMode.FRESH);
     }
 
     private void report(String node, ReplicaStatus... replicas) {
@@ -328,11 +337,11 @@ class CandidateSelectorTest {
     }
 
     private static ReplicaStatus createReplica(
-            int generation, int shardNumber, ReplicaStatus.State state, long exactFromTickNumber, long... tickNumbers) {
+            int generation, int shardNumber, ReplicaStatus.Phase phase, long exactFromTickNumber, long... tickNumbers) {
         List<Tick> ticks = LongStream.of(tickNumbers)
                 .mapToObj(CandidateSelectorTest::createTick)
                 .toList();
         return new ReplicaStatus(
-                new ShardId(1, generation, shardNumber), state, ticks, 0, 0, 10 * exactFromTickNumber, 0, 0, null);
+                new ShardId(1, generation, shardNumber), phase, ticks, 0, 0, 10 * exactFromTickNumber, 0, 0, null);
     }
 }

@@ -45,6 +45,6 @@ class LaggingReplicaCacheTest {
     }
 
     private static ReplicaStatus createStatus(ShardId shard, Tick... ticks) {
-        return new ReplicaStatus(shard, ReplicaStatus.State.FOLLOWING, List.of(ticks), 0, 0, 0, 0, 0, null);
+        return new ReplicaStatus(shard, ReplicaStatus.Phase.STREAMING, List.of(ticks), 0, 0, 0, 0, 0, null);
     }
 }

@@ -195,7 +195,7 @@ final class SimulatedRegion {
                         .toList();
                 link.updateReplica(new ReplicaStatus(
                         SHARD,
-                        ReplicaStatus.State.FOLLOWING,
+                        ReplicaStatus.Phase.STREAMING,
                         ticks,
                         ticks.getLast().seqNo(),
                         0,

@@ -91,7 +91,7 @@ public record ShardHealth(
     }
 
     private static boolean isNearPoint(ReplicaStatus replica, RegionStatus status, long maxLagTicks) {
-        return replica.state() == ReplicaStatus.State.FOLLOWING
+        return replica.getState() == ReplicaStatus.State.FOLLOWING
                 && !replica.heldTicks().isEmpty()
                 && replica.heldTicks().getFirst().seqNo() <= status.point().seqNo()
                 && replica.heldTicks().getLast().number() >= status.point().number() - maxLagTicks;

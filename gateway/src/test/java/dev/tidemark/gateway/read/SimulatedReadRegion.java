@@ -265,7 +265,7 @@ final class SimulatedReadRegion {
                 if (getNode(node).reporting) {
                     replicas.computeIfAbsent(node, _ -> new ArrayList<>())
                             .add(new ReplicaStatus(
-                                    shard, ReplicaStatus.State.FOLLOWING, List.of(point), 0, 0, 0, 0, 0, null));
+                                    shard, ReplicaStatus.Phase.STREAMING, List.of(point), 0, 0, 0, 0, 0, null));
                 }
             }
         }

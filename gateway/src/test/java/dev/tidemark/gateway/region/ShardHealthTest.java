@@ -81,6 +81,6 @@ class ShardHealthTest {
 
     private static List<ReplicaStatus> createReplicas(Tick tick) {
         return List.of(new ReplicaStatus(
-                new ShardId(1, 1, 0), ReplicaStatus.State.FOLLOWING, List.of(tick), tick.seqNo(), 0, 0, 0, 0, null));
+                new ShardId(1, 1, 0), ReplicaStatus.Phase.STREAMING, List.of(tick), tick.seqNo(), 0, 0, 0, 0, null));
     }
 }

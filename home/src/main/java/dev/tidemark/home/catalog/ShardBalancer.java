@@ -366,7 +366,7 @@ final class ShardBalancer {
         ReplicaStatus report = reports.get(new Copy(node, shard));
         return targets.contains(node)
                 && !isCurrent(node, shard)
-                && (report == null || report.state() != ReplicaStatus.State.FAILED);
+                && (report == null || report.getState() != ReplicaStatus.State.FAILED);
     }
 
     private boolean isCurrent(String node, ShardId shard) {
@@ -375,7 +375,7 @@ final class ShardBalancer {
     }
 
     static boolean isCurrent(ReplicaStatus report, RegionStatus status) {
-        return report.state() == ReplicaStatus.State.FOLLOWING
+        return report.getState() == ReplicaStatus.State.FOLLOWING
                 && report.getNewestHeldSeqNo() >= status.point().seqNo();
     }
 

@@ -69,7 +69,7 @@ final class CutoverCondition {
                     continue;
                 }
                 awaitedReplicas.add(id);
-                if (replica != null && replica.state() == ReplicaStatus.State.FAILED) {
+                if (replica != null && replica.getState() == ReplicaStatus.State.FAILED) {
                     failedReplicas.add(id);
                 }
                 laggingCount += replica != null && !failedReplicas.contains(id) ? 1 : 0;

@@ -257,7 +257,7 @@ final class RebuildMonitor {
 
     private boolean isCurrent(ReplicaStatus replica, long beginSeqNo) {
         long heldSeqNo = replica.getNewestHeldSeqNo();
-        return replica.state() == ReplicaStatus.State.FOLLOWING
+        return replica.getState() == ReplicaStatus.State.FOLLOWING
                 && heldSeqNo > beginSeqNo
                 && timeline.getBacklogAgeNanos(heldSeqNo, loop.getNanoTime()) <= MAX_CURRENT_BACKLOG_AGE.toNanos();
     }
@@ -266,7 +266,7 @@ final class RebuildMonitor {
         return replicas.values().stream()
                 .flatMap(copies -> copies.values().stream())
                 .filter(replica -> !replica.isOutOfSpace())
-                .flatMap(replica -> Optional.ofNullable(replica.unindexedDocumentError()).stream())
+                .flatMap(replica -> Optional.ofNullable(replica.rebuildError()).stream())
                 .min(Comparator.naturalOrder());
     }
 
@@ -283,7 +283,7 @@ final class RebuildMonitor {
                             ? copies.stream()
                             : Stream.empty();
                 })
-                .map(ReplicaStatus::unindexedDocumentError)
+                .map(ReplicaStatus::rebuildError)
                 .sorted()
                 .limit(MAX_NAMED_REPLICA_COUNT)
                 .reduce((first, second) -> first + "; " + second);

@@ -207,12 +207,12 @@ final class RegionMonitor {
                     .replicas()
                     .forEach((node, replicas) -> replicas.stream()
                             .filter(replica ->
-                                    replica.state() != ReplicaStatus.State.FAILED && serving.test(replica.shard()))
+                                    replica.getState() != ReplicaStatus.State.FAILED && serving.test(replica.shard()))
                             .forEach(replica -> positions
                                     .computeIfAbsent(replica.shard(), _ -> new HashMap<>())
                                     .merge(
                                             node,
-                                            replica.state() == ReplicaStatus.State.FOLLOWING
+                                            replica.getState() == ReplicaStatus.State.FOLLOWING
                                                     ? replica.appliedSeqNo()
                                                     : -1,
                                             Math::max)));

@@ -432,7 +432,7 @@ class MembershipTest {
                 .filter(currentCopies::contains)
                 .forEach(copy -> replicas.get(copy.node())
                         .add(new ReplicaStatus(
-                                copy.shard(), ReplicaStatus.State.FOLLOWING, List.of(point), 0, 0, 0, 0, 0, null)));
+                                copy.shard(), ReplicaStatus.Phase.STREAMING, List.of(point), 0, 0, 0, 0, 0, null)));
         replicas.keySet().removeAll(downNodes);
         LinkStatus link = new LinkStatus(null, null, List.of(), point.seqNo(), 0, 0, 0, false);
         RegionStatus status =

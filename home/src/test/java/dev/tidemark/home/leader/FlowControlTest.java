@@ -460,7 +460,7 @@ class FlowControlTest {
         runLoad(6_000, 15);
         ShardId newShard = new ShardId(home.createIndex("empty", "").catalog().seqNo(), 1, 0);
         openingReplicas =
-                List.of(new ReplicaStatus(newShard, ReplicaStatus.State.FOLLOWING, List.of(), 0, 0, 0, 0, 0, null));
+                List.of(new ReplicaStatus(newShard, ReplicaStatus.Phase.OPENING, List.of(), 0, 0, 0, 0, 0, null));
         runLoad(6_000, 1);
         openingReplicas = List.of();
         runLoad(6_000, 15);
@@ -566,7 +566,7 @@ class FlowControlTest {
         regionCapacity = 1_500;
         runLoad(500, 15);
         openingReplicas = List.of(new ReplicaStatus(
-                replayingShard, ReplicaStatus.State.FOLLOWING, List.of(), replayingShard.indexId(), 0, 0, 0, 0, null));
+                replayingShard, ReplicaStatus.Phase.STREAMING, List.of(), replayingShard.indexId(), 0, 0, 0, 0, null));
         runLoad(500, 1);
         savedCount = 0;
         startBulkLoaders(4, Collections.nCopies(200, createIndexWrite("a", "{}")));
@@ -673,6 +673,6 @@ class FlowControlTest {
     }
 
     private ReplicaStatus createReplica(long appliedSeqNo) {
-        return new ReplicaStatus(shard, ReplicaStatus.State.FOLLOWING, List.of(), appliedSeqNo, 0, 0, 0, 0, null);
+        return new ReplicaStatus(shard, ReplicaStatus.Phase.STREAMING, List.of(), appliedSeqNo, 0, 0, 0, 0, null);
     }
 }

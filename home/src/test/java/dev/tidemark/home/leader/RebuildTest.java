@@ -628,10 +628,10 @@ class RebuildTest {
 
     private static ReplicaStatus createFollowingReplica(ShardId shard, Tick tick) {
         return new ReplicaStatus(
-                shard, ReplicaStatus.State.FOLLOWING, List.of(tick), tick.seqNo(), 0, 0, 100, 100, null);
+                shard, ReplicaStatus.Phase.STREAMING, List.of(tick), tick.seqNo(), 0, 0, 100, 100, null);
     }
 
     private static ReplicaStatus createBackfillingReplica(ShardId shard, long documentsDone, String error) {
-        return new ReplicaStatus(shard, ReplicaStatus.State.BACKFILLING, List.of(), 0, 0, 0, documentsDone, 100, error);
+        return new ReplicaStatus(shard, ReplicaStatus.Phase.BACKFILLING, List.of(), 0, 0, 0, documentsDone, 100, error);
     }
 }

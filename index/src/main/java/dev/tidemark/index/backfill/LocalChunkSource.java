@@ -57,7 +57,7 @@ public final class LocalChunkSource implements ChunkSource {
         for (String node : new TreeSet<>(view.replicas().keySet())) {
             if (view.replicas().getOrDefault(node, List.of()).stream()
                     .anyMatch(status ->
-                            status.shard().equals(shard) && status.state() == ReplicaStatus.State.FOLLOWING)) {
+                            status.shard().equals(shard) && status.getState() == ReplicaStatus.State.FOLLOWING)) {
                 nodes.add(node);
             }
         }

@@ -19,49 +19,49 @@ record RecoveryPlanner(RegionSnapshot region, ShardId shard) {
     /** Returns the peers that are exact at or past {@code requiredSeqNo}. */
     List<String> listCopySources(long requiredSeqNo) {
         return region.findPeers(shard).entrySet().stream()
-                .filter(peer -> peer.getValue().state() == State.FOLLOWING
+                .filter(peer -> peer.getValue().getState() == State.FOLLOWING
                         && !peer.getValue().heldTicks().isEmpty()
                         && peer.getValue().getNewestHeldSeqNo() >= requiredSeqNo)
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    /** Returns the peer whose backfill has copied the most documents, if that is more than {@code documentsDone}. */
-    Optional<String> findBackfillingPeer(long documentsDone) {
+    /** Returns the peer whose backfill has the highest priority, if that is above {@code priority}. */
+    Optional<String> findBackfillingPeer(long priority) {
         return region.findPeers(shard).entrySet().stream()
-                .filter(peer -> peer.getValue().state() == State.BACKFILLING
-                        && peer.getValue().documentsDone() > documentsDone)
-                .max(Comparator.comparingLong(peer -> peer.getValue().documentsDone()))
+                .filter(peer -> peer.getValue().getState() == State.BACKFILLING
+                        && peer.getValue().getBackfillPriority() > priority)
+                .max(Comparator.comparingLong(peer -> peer.getValue().getBackfillPriority()))
                 .map(Map.Entry::getKey);
     }
 
     /** Returns whether a peer may still become a copy source by replay alone. */
     boolean hasFollowingPeer() {
-        return region.findPeers(shard).values().stream().anyMatch(peer -> peer.state() == State.FOLLOWING);
+        return region.findPeers(shard).values().stream().anyMatch(peer -> peer.getState() == State.FOLLOWING);
     }
 
     /** Returns whether a peer has a commit so far past {@code seqNo} that copying it beats replaying. */
     boolean isCopyFasterThanReplay(long seqNo) {
         return region.findPeers(shard).values().stream()
-                .anyMatch(peer -> peer.state() == State.FOLLOWING
+                .anyMatch(peer -> peer.getState() == State.FOLLOWING
                         && !peer.heldTicks().isEmpty()
-                        && peer.replayFloorSeqNo() - seqNo > MAX_REPLAY_DISTANCE);
+                        && peer.minRetainedSeqNo() - seqNo > MAX_REPLAY_DISTANCE);
     }
 
     /**
-     * Returns whether this replica is the one that backfills: of the live ones, that with the most documents copied,
+     * Returns whether this replica is the one that backfills: of the live ones, that with the highest priority,
      * then the first in placement order. Reports only understate progress, so two never both yield for long.
      */
-    boolean isBackfillRunner(long documentsDone) {
+    boolean isBackfillRunner(long priority) {
         Map<String, ReplicaStatus> peers = region.findPeers(shard);
         boolean precedesThisNode = true;
         for (String node : region.listPlacedNodes(shard)) {
             ReplicaStatus peer = peers.get(node);
             if (node.equals(region.getNode().name())) {
                 precedesThisNode = false;
-            } else if (region.isLive(node) && (peer == null || peer.state() == State.BACKFILLING)) {
-                long peerDocumentsDone = peer == null ? 0 : peer.documentsDone();
-                if (peerDocumentsDone > documentsDone || (peerDocumentsDone == documentsDone && precedesThisNode)) {
+            } else if (region.isLive(node) && (peer == null || peer.getState() == State.BACKFILLING)) {
+                long peerPriority = peer == null ? 0 : peer.getBackfillPriority();
+                if (peerPriority > priority || (peerPriority == priority && precedesThisNode)) {
                     return false;
                 }
             }

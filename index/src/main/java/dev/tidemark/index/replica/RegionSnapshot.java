@@ -120,7 +120,7 @@ final class RegionSnapshot {
                 || (!placedNodes.isEmpty()
                         && placedNodes.stream().allMatch(holder -> {
                             ReplicaStatus peer = peers.get(holder);
-                            return peer == null ? !isLive(holder) : peer.state() == ReplicaStatus.State.FAILED;
+                            return peer == null ? !isLive(holder) : peer.getState() == ReplicaStatus.State.FAILED;
                         }));
     }
 
@@ -175,7 +175,7 @@ final class RegionSnapshot {
         return listPlacedNodes(shard).stream()
                 .map(peers::get)
                 .anyMatch(peer -> peer == null
-                        || peer.state() != ReplicaStatus.State.FOLLOWING
+                        || peer.getState() != ReplicaStatus.State.FOLLOWING
                         || peer.heldTicks().isEmpty()
                         || peer.heldTicks().getFirst().seqNo() > getPointSeqNo()
                         || peer.getNewestHeldSeqNo() < recentPointSeqNo);
@@ -201,7 +201,7 @@ final class RegionSnapshot {
         }
         for (ShardId activeShard : index.listShards(index.getActiveGeneration(node.region()))) {
             List<ReplicaStatus.State> states = new ArrayList<>();
-            findReplicas(activeShard).values().forEach(replica -> states.add(replica.state()));
+            findReplicas(activeShard).values().forEach(replica -> states.add(replica.getState()));
             if (states.contains(ReplicaStatus.State.BACKFILLING) && !states.contains(ReplicaStatus.State.FOLLOWING)) {
                 return true;
             }
@@ -224,7 +224,7 @@ final class RegionSnapshot {
                 }
                 if (!status.heldTicks().isEmpty()) {
                     builtShards.add(status.shard());
-                } else if (status.documentsDone() > 0) {
+                } else if (status.getBackfillPriority() > 0) {
                     buildingShards.add(status.shard());
                 }
             }

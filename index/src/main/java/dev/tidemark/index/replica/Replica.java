@@ -286,8 +286,8 @@ final class Replica {
         return uncommittedExactSeqNos.isEmpty() ? Long.MAX_VALUE : uncommittedExactSeqNos.first();
     }
 
-    private long getReplayFloorSeqNo() {
-        long floorSeqNo = feed.getReplayFloorSeqNo();
+    private long getMinRetainedSeqNo() {
+        long floorSeqNo = feed.getMinRetainedSeqNo();
         long pointSeqNo = host.getRegion().getPointSeqNo();
         // Until the point is committed, a restart needs the log up to it, also if the feed has moved past a gap.
         return commitManager
@@ -298,11 +298,24 @@ final class Replica {
                 .orElse(floorSeqNo);
     }
 
+    private ReplicaStatus.Phase getPhase(boolean holdsTicks) {
+        // To the relays, a backfill without ticks is a replica that has lost the point.
+        if (!holdsTicks && (!loaded || openingSnapshotCount > 0)) {
+            return ReplicaStatus.Phase.OPENING;
+        }
+        // The point waits for a shard's only following replica, which at a gap would stall every other index.
+        boolean stalledBeforePoint = feed.isAtGap()
+                && feed.findPosition().orElseThrow().seqNo() < host.getRegion().getPointSeqNo();
+        if (feed.isRestoring() || !uncommittedExactSeqNos.isEmpty() || stalledBeforePoint) {
+            return feed.getBackfillPhase();
+        }
+        return ReplicaStatus.Phase.STREAMING;
+    }
+
     private void publishStatus() {
         if (!scope.isOpen()) {
             return;
         }
-        Optional<StreamPosition> position = feed.findPosition();
         List<Tick> ticks = listReportedTicks();
         Optional<HeldTick> newest = heldTicks.findNewest(Long.MAX_VALUE);
         long documentsDone = feed.isRestoring()
@@ -310,18 +323,12 @@ final class Replica {
                 : newest.map(held -> held.snapshot().getDocumentCount()).orElse(0);
         String unindexedDocumentError =
                 newest.map(held -> held.state().unindexedDocumentError()).orElse(feed.getUnindexedDocumentError());
-        // The point waits for a shard's only following replica, which at a gap would stall every other index.
-        boolean stalledBeforePoint = feed.isAtGap()
-                && position.orElseThrow().seqNo() < host.getRegion().getPointSeqNo();
-        // To the relays, a backfill without ticks is a replica that has lost the point.
-        boolean opening = ticks.isEmpty() && openingSnapshotCount > 0;
-        boolean following = opening || (!feed.isRestoring() && uncommittedExactSeqNos.isEmpty() && !stalledBeforePoint);
         host.publishStatus(new ReplicaStatus(
                 shard,
-                following ? ReplicaStatus.State.FOLLOWING : ReplicaStatus.State.BACKFILLING,
+                getPhase(!ticks.isEmpty()),
                 ticks,
                 feed.getProgressSeqNo(),
-                getReplayFloorSeqNo(),
+                getMinRetainedSeqNo(),
                 heldTicks
                         .findNewest(getUnreportedSeqNo() - 1)
                         .map(held -> held.state().exactFromSeqNo())

@@ -454,7 +454,7 @@ public final class ReplicaManager {
 
     private void reportFailure(ShardId shard, @Nullable String rebuildError) {
         link.updateReplica(new ReplicaStatus(
-                shard, ReplicaStatus.State.FAILED, retainedReaders.listTicks(shard), 0, 0, 0, 0, 0, rebuildError));
+                shard, ReplicaStatus.Phase.FAILED, retainedReaders.listTicks(shard), 0, 0, 0, 0, 0, rebuildError));
     }
 
     private void closeReplica(ShardId shard, Slot slot) {

@@ -1,6 +1,7 @@
 package dev.tidemark.index.replica;
 
 import dev.tidemark.channel.Checkpoint;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.apply.HeldTick;
@@ -170,7 +171,7 @@ final class ShardFeed implements ShardApplier.Owner {
             RecoveryPlanner planner = new RecoveryPlanner(region, shard);
             if (!region.isRestoredHere(shard)
                     || !listCopySources(planner).isEmpty()
-                    || !planner.isBackfillRunner(getDocumentsDone())) {
+                    || !planner.isBackfillRunner(getBackfillPriority())) {
                 LOG.info("Shard {} stops its backfill, which the region does not need from this replica", shard);
                 suspendApplier(applier, 0);
                 return;
@@ -215,14 +216,29 @@ final class ShardFeed implements ShardApplier.Owner {
                 : findPosition().map(StreamPosition::seqNo).orElse(0L);
     }
 
-    /** A replica that lacks only the changes in a gap counts at least one, so that an empty peer yields to it. */
     long getDocumentsDone() {
+        return findBackfillProgress().map(BackfillProgress::documentsDone).orElse(0L);
+    }
+
+    /** Returns the phase to report while the replica does not follow the stream. */
+    ReplicaStatus.Phase getBackfillPhase() {
+        return restoring
+                        && findBackfillProgress()
+                                .filter(BackfillProgress::needsTombstones)
+                                .isPresent()
+                ? ReplicaStatus.Phase.BACKFILLING_GAP
+                : ReplicaStatus.Phase.BACKFILLING;
+    }
+
+    private long getBackfillPriority() {
+        return ReplicaStatus.computeBackfillPriority(getBackfillPhase(), getDocumentsDone());
+    }
+
+    private Optional<BackfillProgress> findBackfillProgress() {
         return findPrefetchedCommit()
                 .map(commit -> StreamPosition.ofState(commit.state()))
                 .or(this::findPosition)
-                .map(position -> Objects.requireNonNullElse(position.backfill(), BackfillProgress.COMPLETE))
-                .map(progress -> Math.max(progress.documentsDone(), progress.needsTombstones() ? 1 : 0))
-                .orElse(0L);
+                .map(position -> Objects.requireNonNullElse(position.backfill(), BackfillProgress.COMPLETE));
     }
 
     /** Returns a phrase for the log, which follows the name of the shard. */
@@ -250,7 +266,7 @@ final class ShardFeed implements ShardApplier.Owner {
     }
 
     /** Returns the position from which a restart would replay the stream that this feed follows or will follow. */
-    long getReplayFloorSeqNo() {
+    long getMinRetainedSeqNo() {
         long headSeqNo = regionSupplier.get().getLatestSeqNo();
         return switch (phase) {
             case Waiting _ -> headSeqNo;
@@ -337,7 +353,8 @@ final class ShardFeed implements ShardApplier.Owner {
         boolean peerMayReturn = lastPeerNode != null && !region.isLive(lastPeerNode) && !region.isServed(shard);
         boolean awaitsPeer = (planner.hasFollowingPeer() || peerMayReturn)
                 && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos();
-        boolean runsBackfill = region.getLatestSeqNo() >= resumeSeqNo && planner.isBackfillRunner(getDocumentsDone());
+        boolean runsBackfill =
+                region.getLatestSeqNo() >= resumeSeqNo && planner.isBackfillRunner(getBackfillPriority());
         if (!awaitsPeer && runsBackfill && hasInterruptedLocalBackfill(region)) {
             rewindLocalBackfill();
         } else if (!awaitsPeer && prefetched != null && (runsBackfill || isReplayable(prefetched))) {
@@ -416,8 +433,9 @@ final class ShardFeed implements ShardApplier.Owner {
     }
 
     private Optional<String> findPrefetchSource(RecoveryPlanner planner) {
-        return planner.findBackfillingPeer(getDocumentsDone())
-                .filter(peer -> context.endpoint().isResponsive(peer) && !planner.isBackfillRunner(getDocumentsDone()));
+        return planner.findBackfillingPeer(getBackfillPriority())
+                .filter(peer ->
+                        context.endpoint().isResponsive(peer) && !planner.isBackfillRunner(getBackfillPriority()));
     }
 
     /** A peer that the relays reach may be out of this node's reach. Waiting for it could stall the read point. */

@@ -73,7 +73,7 @@ final class ModelRelay {
         }
         long floorSeqNo = statusesByNode.values().stream()
                 .flatMap(statuses -> statuses.values().stream())
-                .mapToLong(ReplicaStatus::replayFloorSeqNo)
+                .mapToLong(ReplicaStatus::minRetainedSeqNo)
                 .min()
                 .orElse(0);
         long retentionSeqNo = getLatestTick().seqNo() - retainedPositionCount;

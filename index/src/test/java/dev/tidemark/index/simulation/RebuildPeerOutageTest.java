@@ -86,6 +86,6 @@ class RebuildPeerOutageTest extends RecoveryFixture {
 
     private boolean isBuilt(String node) {
         ReplicaStatus status = region.relay.statusesByNode.get(node).get(TARGET_SHARD);
-        return status != null && status.state() == ReplicaStatus.State.FOLLOWING && status.exactFromSeqNo() > 0;
+        return status != null && status.getState() == ReplicaStatus.State.FOLLOWING && status.exactFromSeqNo() > 0;
     }
 }

@@ -254,7 +254,7 @@ class RebuildRecoveryTest extends RecoveryFixture {
                 "a second backfill",
                 () -> region.processes.get("b").metrics().backfilledDocuments().count() > 0);
         region.simulation.runFor(Duration.ofSeconds(9));
-        assertThat(getTargetStatus("b").state()).isEqualTo(ReplicaStatus.State.FOLLOWING);
+        assertThat(getTargetStatus("b").getState()).isEqualTo(ReplicaStatus.State.FOLLOWING);
         assertThat(region.processes.get("b").metrics().copiedBytes().count()).isPositive();
     }
 
@@ -413,7 +413,7 @@ class RebuildRecoveryTest extends RecoveryFixture {
         region.cutsOver = false;
         region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "long");
         region.awaitCondition("completion", () -> getTargetStatus("b").exactFromSeqNo() > 0);
-        assertThat(getTargetStatus("b").unindexedDocumentError()).containsPattern("document \\[id\\d+\\]");
+        assertThat(getTargetStatus("b").rebuildError()).containsPattern("document \\[id\\d+\\]");
 
         ReplicaStatus status = getTargetStatus("b");
         ReplicaManager manager = region.processes.get("b").manager();
@@ -440,7 +440,7 @@ class RebuildRecoveryTest extends RecoveryFixture {
         region.simulation.runFor(Duration.ofSeconds(1));
 
         ReplicaStatus status = getTargetStatus("b");
-        assertThat(status.unindexedDocumentError()).isNotNull();
+        assertThat(status.rebuildError()).isNotNull();
         assertThat(region.processes
                         .get("b")
                         .manager()
@@ -493,6 +493,6 @@ class RebuildRecoveryTest extends RecoveryFixture {
                 .statusesByNode
                 .get(node)
                 .getOrDefault(
-                        target, new ReplicaStatus(target, ReplicaStatus.State.FAILED, List.of(), 0, 0, 0, 0, 0, null));
+                        target, new ReplicaStatus(target, ReplicaStatus.Phase.FAILED, List.of(), 0, 0, 0, 0, 0, null));
     }
 }

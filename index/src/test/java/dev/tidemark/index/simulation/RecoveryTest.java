@@ -136,7 +136,8 @@ class RecoveryTest extends RecoveryFixture {
         region.relay.gapDeferred = true;
         region.startNode("a", disk);
         region.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(region.relay.statusesByNode.get("a").get(SHARD).state()).isEqualTo(ReplicaStatus.State.BACKFILLING);
+        assertThat(region.relay.statusesByNode.get("a").get(SHARD).getState())
+                .isEqualTo(ReplicaStatus.State.BACKFILLING);
 
         region.relay.gapDeferred = false;
         region.awaitConvergence();
@@ -170,7 +171,7 @@ class RecoveryTest extends RecoveryFixture {
         region.awaitCondition(
                 "floor at the head",
                 () -> region.listStatuses().stream()
-                        .allMatch(status -> status.replayFloorSeqNo() == region.home.getSeqNo()));
+                        .allMatch(status -> status.minRetainedSeqNo() == region.home.getSeqNo()));
     }
 
     /** Only a task on the live executor opens a reader. */

@@ -223,7 +223,7 @@ final class SimulatedRegion implements AutoCloseable {
         Generation target = home.getIndex().getTargetGeneration();
         long readyCount = listStatuses().stream()
                 .filter(status -> status.shard().generation() == target.number()
-                        && status.state() == ReplicaStatus.State.FOLLOWING
+                        && status.getState() == ReplicaStatus.State.FOLLOWING
                         && status.getNewestHeldSeqNo() >= relay.point.seqNo())
                 .count();
         if (cutsOver
@@ -277,7 +277,7 @@ final class SimulatedRegion implements AutoCloseable {
         return new RegionLink() {
             @Override
             public void updateReplica(ReplicaStatus status) {
-                assertThat(status.state() != ReplicaStatus.State.FAILED
+                assertThat(status.getState() != ReplicaStatus.State.FAILED
                                 || processes.get(node).storage().faulty
                                 || (status.isOutOfSpace() && processes.get(node).storage().hadPressure))
                         .as("shard %s on node %s fails only after a fault of its disk", status.shard(), node)

@@ -58,7 +58,7 @@ record Convergence(SimulatedCluster cluster, Workload workload) {
                 .allMatch(node -> listPlacedShards(node).stream()
                         .allMatch(shard -> node.findIndex()
                                 .map(index -> index.getStatuses().get(shard))
-                                .filter(status -> status.state() == ReplicaStatus.State.FOLLOWING
+                                .filter(status -> status.getState() == ReplicaStatus.State.FOLLOWING
                                         && status.getNewestHeldSeqNo() >= seqNo)
                                 .isPresent()));
     }

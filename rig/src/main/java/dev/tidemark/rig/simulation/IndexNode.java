@@ -141,12 +141,12 @@ final class IndexNode {
                     checkers.cutover().recordHeldTick(spec.region(), status.shard(), tick);
                 }
             }
-            if (status.state() == ReplicaStatus.State.FAILED
+            if (status.getState() == ReplicaStatus.State.FAILED
                     && !storage.hasInjectedError()
                     && !holdsLostTick(previous)) {
                 throw new AssertionError("replica " + replica + " failed without a disk fault; see the log");
             }
-            failureCount += status.state() == ReplicaStatus.State.FAILED ? 1 : 0;
+            failureCount += status.getState() == ReplicaStatus.State.FAILED ? 1 : 0;
             delegate.updateReplica(status);
         }
 

@@ -180,8 +180,8 @@ final class SimulatedCluster {
             node.findLink().ifPresent(link -> text.append(" " + link));
             node.findIndex()
                     .ifPresent(index -> index.getStatuses()
-                            .forEach((shard, status) -> text.append("\n    " + shard + " " + status.state()
-                                    + " applied " + status.appliedSeqNo() + " floor " + status.replayFloorSeqNo()
+                            .forEach((shard, status) -> text.append("\n    " + shard + " " + status.phase()
+                                    + " applied " + status.appliedSeqNo() + " floor " + status.minRetainedSeqNo()
                                     + " exactFrom " + status.exactFromSeqNo() + " holds "
                                     + CommittedHistory.describeRecords(status.heldTicks()))));
         }

@@ -203,8 +203,8 @@ final class SimulatedNode {
         }
 
         @Override
-        public long getReplayFloorSeqNo() {
-            return delegate.getReplayFloorSeqNo();
+        public long getMinRetainedSeqNo() {
+            return delegate.getMinRetainedSeqNo();
         }
     }
 }

@@ -131,7 +131,7 @@ class PlantedDefectTest {
             replicas.replaceAll((_, statuses) -> statuses.stream()
                     .map(replica -> new ReplicaStatus(
                             replica.shard(),
-                            ReplicaStatus.State.FOLLOWING,
+                            ReplicaStatus.Phase.STREAMING,
                             List.of(status.point()),
                             0,
                             0,
