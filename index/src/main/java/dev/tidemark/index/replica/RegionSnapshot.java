@@ -157,7 +157,7 @@ final class RegionSnapshot {
     }
 
     /** Returns whether {@code shard} may hold a document at {@code seqNo} that its mapping rejects. */
-    boolean mayHaveUnfitDocument(ShardId shard, long seqNo) {
+    boolean mayHaveMappingViolation(ShardId shard, long seqNo) {
         return isRebuildRevocable(shard)
                 || (isBackground(shard) && seqNo < view.pointCatalog().seqNo());
     }

@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica, from opening its storage until it is closed or fails: its snapshots, its commits and its feed. {@link
+ * One replica, from opening its storage until it is closed or fails: its snapshots, its commits and its recovery. {@link
  * #acquireTick} is thread-safe; the rest is confined to the event loop.
  */
 final class Replica {
@@ -61,7 +61,7 @@ final class Replica {
     private final HeldTicks heldTicks;
     private final CommitManager commitManager;
     private final ApplierFactory factory;
-    private final ShardFeed feed;
+    private final ShardRecovery recovery;
 
     /** The first exact ticks of the backfills whose commits are being written. No later tick is reported yet. */
     private final NavigableSet<Long> uncommittedExactSeqNos = new TreeSet<>();
@@ -91,7 +91,7 @@ final class Replica {
         commitManager = new CommitManager(services, scope, storage, diskExecutor);
         factory = new ApplierFactory(
                 services, scope, shard, generation, () -> host.getRegion().getView());
-        feed = new ShardFeed(
+        recovery = new ShardRecovery(
                 factory, storage, commitManager, host::getRegion, this::addSnapshot, this::addBackfillResult);
         scope.submitTask(diskExecutor, storage::loadCommits, this::openCommits);
     }
@@ -118,13 +118,13 @@ final class Replica {
 
     /** Returns whether no cutover and no read point can depend on this replica. */
     boolean hasNeverBeenExact() {
-        return feed.isRestoring()
+        return recovery.isRestoring()
                 && uncommittedExactSeqNos.isEmpty()
                 && commitManager.findExactCommit(Long.MAX_VALUE).isEmpty();
     }
 
     String describePhase() {
-        return feed.describePhase();
+        return recovery.describePhase();
     }
 
     /** Returns whether it has reached the read point since it was opened. */
@@ -140,15 +140,15 @@ final class Replica {
     }
 
     boolean isRestoring() {
-        return feed.isRestoring();
+        return recovery.isRestoring();
     }
 
     boolean isCopying() {
-        return feed.isCopying();
+        return recovery.isCopying();
     }
 
     boolean isBackfilling() {
-        return feed.findBackfill().isPresent();
+        return recovery.findBackfill().isPresent();
     }
 
     boolean holdsTick(long seqNo) {
@@ -171,9 +171,9 @@ final class Replica {
     }
 
     /** Acts on a new view of the region, and on the time that has passed. */
-    void update(RestoreBudget budget) {
+    void reconcileState(RestoreBudget budget) {
         RegionSnapshot region = host.getRegion();
-        if (feed.findPosition()
+        if (recovery.findPosition()
                 .filter(position -> region.conflictsWith(shard, position.history(), position.seqNo()))
                 .isPresent()) {
             scope.reportFailure(new IllegalStateException("its history conflicts with the region's"));
@@ -185,9 +185,9 @@ final class Replica {
             commitManager.pruneCommits(pointSeqNo, budget.getDiskPressure() != DiskPressure.CRITICAL);
             // A replica that is being restored pins the old point at once: it must serve it even after a restart.
             commitManager.maybeCommitPoint(
-                    heldTicks, Math.min(pointSeqNo, getUnreportedSeqNo() - 1), feed.isRestoring());
+                    heldTicks, Math.min(pointSeqNo, getUnreportedSeqNo() - 1), recovery.isRestoring());
             commitManager.maybeScrub(false);
-            feed.update(budget, host.getPointHistory().isUnchangedFor(POINT_REPLAY_DELAY));
+            recovery.revisePlan(budget, host.getPointHistory().isUnchangedFor(POINT_REPLAY_DELAY));
             maybeReplayPoint(region);
             if (!caughtUp && hasReachedSeqNo(pointSeqNo)) {
                 caughtUp = true;
@@ -207,7 +207,7 @@ final class Replica {
             storage.close();
             factory.services().context().loop().execute(onClosed);
         }));
-        feed.stop();
+        recovery.stop();
         if (pointReplay != null) {
             pointReplay.stop();
         }
@@ -222,7 +222,7 @@ final class Replica {
             commitManager.retireCommits(_ -> true);
         }
         loaded = true;
-        feed.start();
+        recovery.start();
         for (Commit commit : commitManager.listCommits()) {
             if (commit.state().isExact()) {
                 openingSnapshotCount++;
@@ -260,12 +260,12 @@ final class Replica {
             pointReplay = null;
         }
         replayedPointMissing &= !heldTicks.containsTick(pointSeqNo);
-        StreamPosition position = feed.findPosition().orElse(null);
-        // After a re-seed, no subscription, copy or backfill takes the feed to the old point (I5).
-        boolean feedEnded = feed.isRestoring() && region.getView().isPointSuperseded();
+        StreamPosition position = recovery.findPosition().orElse(null);
+        // After a re-seed, no subscription, copy or backfill takes the recovery to the old point (I5).
+        boolean recoveryEnded = recovery.isRestoring() && region.getView().isPointSuperseded();
         if (pointReplay != null
                 || position == null
-                || (position.seqNo() <= pointSeqNo && !feedEnded)
+                || (position.seqNo() <= pointSeqNo && !recoveryEnded)
                 || heldTicks.containsTick(pointSeqNo)
                 || !host.getPointHistory().isUnchangedFor(POINT_REPLAY_DELAY)
                 || !region.isReadAtPoint(shard)) {
@@ -287,9 +287,9 @@ final class Replica {
     }
 
     private long getMinRetainedSeqNo() {
-        long floorSeqNo = feed.getMinRetainedSeqNo();
+        long floorSeqNo = recovery.getMinRetainedSeqNo();
         long pointSeqNo = host.getRegion().getPointSeqNo();
-        // Until the point is committed, a restart needs the log up to it, also if the feed has moved past a gap.
+        // Until the point is committed, a restart needs the log up to it, also if the recovery has moved past a gap.
         return commitManager
                 .findExactCommit(pointSeqNo)
                 .map(Commit::getSeqNo)
@@ -304,10 +304,11 @@ final class Replica {
             return ReplicaStatus.Phase.OPENING;
         }
         // The point waits for a shard's only following replica, which at a gap would stall every other index.
-        boolean stalledBeforePoint = feed.isAtGap()
-                && feed.findPosition().orElseThrow().seqNo() < host.getRegion().getPointSeqNo();
-        if (feed.isRestoring() || !uncommittedExactSeqNos.isEmpty() || stalledBeforePoint) {
-            return feed.getBackfillPhase();
+        boolean stalledBeforePoint = recovery.isAtGap()
+                && recovery.findPosition().orElseThrow().seqNo()
+                        < host.getRegion().getPointSeqNo();
+        if (recovery.isRestoring() || !uncommittedExactSeqNos.isEmpty() || stalledBeforePoint) {
+            return recovery.getBackfillPhase();
         }
         return ReplicaStatus.Phase.STREAMING;
     }
@@ -318,23 +319,23 @@ final class Replica {
         }
         List<Tick> ticks = listReportedTicks();
         Optional<HeldTick> newest = heldTicks.findNewest(Long.MAX_VALUE);
-        long documentsDone = feed.isRestoring()
-                ? feed.getDocumentsDone()
+        long documentsDone = recovery.isRestoring()
+                ? recovery.getDocumentsDone()
                 : newest.map(held -> held.snapshot().getDocumentCount()).orElse(0);
         String unindexedDocumentError =
-                newest.map(held -> held.state().unindexedDocumentError()).orElse(feed.getUnindexedDocumentError());
+                newest.map(held -> held.state().unindexedDocumentError()).orElse(recovery.getUnindexedDocumentError());
         host.publishStatus(new ReplicaStatus(
                 shard,
                 getPhase(!ticks.isEmpty()),
                 ticks,
-                feed.getProgressSeqNo(),
+                recovery.getProgressSeqNo(),
                 getMinRetainedSeqNo(),
                 heldTicks
                         .findNewest(getUnreportedSeqNo() - 1)
                         .map(held -> held.state().exactFromSeqNo())
                         .orElse(0L),
                 documentsDone,
-                feed.findBackfill().map(Backfill::estimateDocumentsTotal).orElse(documentsDone),
+                recovery.findBackfill().map(Backfill::estimateDocumentsTotal).orElse(documentsDone),
                 unindexedDocumentError));
     }
 }

@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica's writer fed: by the stream while it can, and otherwise by a backfill or a peer copy. Confined to
+ * Keeps one replica's writer current: by the stream while it can, and otherwise by a backfill or a peer copy. Confined to
  * the event loop.
  *
  * <pre>
@@ -38,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * Copying   -> Opening, or back to Waiting after a failure and after each prefetched commit
  * </pre>
  */
-final class ShardFeed implements ShardApplier.Owner {
-    private static final Logger LOG = LoggerFactory.getLogger(ShardFeed.class);
+final class ShardRecovery implements ShardApplier.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRecovery.class);
     private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration PEER_REPLAY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -101,7 +101,7 @@ final class ShardFeed implements ShardApplier.Owner {
     /** When the peer of the running copy was last usable. */
     private long peerUsableNanos;
 
-    ShardFeed(
+    ShardRecovery(
             ApplierFactory factory,
             ShardStorage storage,
             CommitManager commitManager,
@@ -140,7 +140,7 @@ final class ShardFeed implements ShardApplier.Owner {
     }
 
     /** Revises the plan for a replica that is not exact. With {@code idle}, the read point has stopped moving. */
-    void update(RestoreBudget budget, boolean idle) {
+    void revisePlan(RestoreBudget budget, boolean idle) {
         RegionSnapshot region = regionSupplier.get();
         if (writer != null) {
             writer.setLimitsSteps(region.isRebuildRevocable(shard));
@@ -265,7 +265,7 @@ final class ShardFeed implements ShardApplier.Owner {
         return writer == null ? null : writer.getUnindexedDocumentError();
     }
 
-    /** Returns the position from which a restart would replay the stream that this feed follows or will follow. */
+    /** Returns the position from which a restart would replay the stream that this recovery follows or will follow. */
     long getMinRetainedSeqNo() {
         long headSeqNo = regionSupplier.get().getLatestSeqNo();
         return switch (phase) {
