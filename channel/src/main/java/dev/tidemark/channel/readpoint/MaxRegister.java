@@ -8,8 +8,6 @@ import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
-import dev.tidemark.core.config.NodeState;
-import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
@@ -22,27 +20,20 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One relay's part of the max-register, with its restart rule (I9). Any disk may be an old copy, so after every start
- * the register answers only at or above a floor that covers all points published before. The floor comes from merging
- * both other registers, or from home's commit position. A relay whose {@link RegisterWitness} proves its disk current needs
- * only one other register, which must be complete too. Without that proof and without the merge, a peer may not know that the
- * relay has moved to this machine. It then takes home's position only once no other machine can have a proof.
+ * One relay's part of the max-register, with the messages from which {@link RegisterRecovery} derives its minimum read position.
  *
  * <p>A merge ends with an incarnation number above every earlier one of the relay, after any series of single disk losses. It
- * stores a number only once all three relays have its predecessor, and no relay takes a floor before it has one peer's
+ * stores a number only once all three relays have its predecessor, and no relay takes a bound before it has one peer's
  * numbers. The highest number that the merge finds is therefore at most one below any that was ever stored.
  *
  * <p>A relay that replaces another stores the new voting set on two relays of the old set, so that no old majority can
@@ -52,7 +43,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MaxRegister {
     private static final Logger LOG = LoggerFactory.getLogger(MaxRegister.class);
-    static final long UNKNOWN_SEQ_NO = Long.MAX_VALUE;
     private static final int MAX_WAITING_REQUESTS = 4_096;
     private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MERGE_RETRY_DELAY = Duration.ofMillis(100);
@@ -72,38 +62,10 @@ final class MaxRegister {
     private final FreshnessTracker freshness;
     private final LaggingReplicaCache laggingReplicas;
     private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
-
-    /** The peers that have answered a merge since this relay became a voter. */
-    private final Set<String> answeredPeers = new HashSet<>();
-
-    private final long startNanos;
+    private final RegisterRecovery recovery;
     private Tick syncedTick = Tick.ZERO;
     private PointEpoch pointEpoch = PointEpoch.NONE;
-    private long floorSeqNo = UNKNOWN_SEQ_NO;
     private long minimumIncarnation;
-    private boolean forced;
-    private boolean merged;
-    private boolean expiryWaitLogged;
-
-    /** The incarnation numbers in the latest reply to a merge, or null before the first. */
-    private @Nullable Map<String, Long> peerIncarnations;
-
-    /** The register after the merge, or -1 before. A joining relay takes no floor below it. */
-    private long mergedSeqNo = -1;
-
-    /** No earlier process of this relay has seen a catalog after this position of home. */
-    private long firstHomeSeqNo = UNKNOWN_SEQ_NO;
-
-    /** The lowest position of home that can become the floor. */
-    private long homeFloorSeqNo = UNKNOWN_SEQ_NO;
-
-    /** When the leaving relay confirmed that it votes no more, or null before. */
-    private @Nullable Long handoverNanos;
-
-    /** The version of the set that ended this relay's last period as a voter, and its floor at that time. */
-    private long leaveVersion = -1;
-
-    private long leaveFloorSeqNo = UNKNOWN_SEQ_NO;
 
     MaxRegister(
             RoleContext context,
@@ -116,10 +78,9 @@ final class MaxRegister {
         this.localNode = context.node().name();
         this.freshness = freshness;
         this.laggingReplicas = laggingReplicas;
-        startNanos = context.loop().getNanoTime();
-        forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
         store = new RegisterStore(disk, diskExecutor, context.loop(), this::pollWaitingRequests);
         witness = new RegisterWitness(localNode, witnessStorage, store.getDurableState());
+        recovery = new RegisterRecovery(context, store, witness);
     }
 
     void start() {
@@ -137,15 +98,14 @@ final class MaxRegister {
             long version = request.votingSet().version();
             observeVotingSet(request.votingSet());
             return respondWhen(() -> store.getDurableState().votingSet().version() >= version)
-                    .thenApply(
-                            value -> new Handover(value, leaveVersion == version ? leaveFloorSeqNo : UNKNOWN_SEQ_NO));
+                    .thenApply(value -> new Handover(value, recovery.getHandoverSeqNo(version)));
         });
         VotingSet storedSet = getVotingSet();
         context.loop().execute(() -> mergePeers(storedSet, 0, 0));
         context.loop().schedulePeriodically(INCARNATION_POLL_INTERVAL, () -> {
             recordWitness();
-            maybeTakeHomeFloor();
-            maybeLogExpiryWait();
+            recovery.maybeTakeHomePosition();
+            recovery.maybeLogExpiryWait();
             pollOwnIncarnation();
         });
     }
@@ -181,11 +141,11 @@ final class MaxRegister {
     }
 
     boolean isVoting() {
-        return getVotingSet().findVoter(localNode).isPresent();
+        return recovery.isVoting();
     }
 
     boolean isJoining() {
-        return localNode.equals(getVotingSet().joiningRelay());
+        return recovery.isJoining();
     }
 
     /** Takes the set of a catalog or of a peer. A configuration file is no source, because it may name any relays. */
@@ -197,18 +157,9 @@ final class MaxRegister {
         store.raiseVotingSet(votingSet);
         if (!votingSet.findVoter(localNode).equals(previous.findVoter(localNode))) {
             LOG.info("the voting relays are {}", votingSet.listRelays());
-            leaveVersion = votingSet.version();
-            leaveFloorSeqNo = floorSeqNo;
-            handoverNanos = null;
-            witness.discardProof();
-            // A floor covers only the points that were published before it was taken, or while this relay voted.
-            floorSeqNo = UNKNOWN_SEQ_NO;
-            homeFloorSeqNo = UNKNOWN_SEQ_NO;
-            mergedSeqNo = -1;
-            merged = false;
-            answeredPeers.clear();
+            recovery.restartRecovery(votingSet.version());
         }
-        if (!merged) {
+        if (!recovery.isMerged()) {
             mergePeers(votingSet, 0, 0);
         }
     }
@@ -218,7 +169,7 @@ final class MaxRegister {
     }
 
     long getFirstHomeSeqNo() {
-        return firstHomeSeqNo;
+        return recovery.getFirstHomeSeqNo();
     }
 
     PointEpoch getPointEpoch() {
@@ -231,98 +182,41 @@ final class MaxRegister {
 
     /** Returns whether the relay's log has reached every point that was published before this process started. */
     boolean isRecovered() {
-        return syncedTick.seqNo() >= floorSeqNo;
+        return syncedTick.seqNo() >= recovery.getMinReadSeqNo();
     }
 
-    /** Returns whether the register is back at its floor. Until then, a second disk loss in the region is not covered. */
-    boolean hasReachedFloor() {
+    /** Returns whether the register is back at its minimum read position. Until then, a second disk loss in the region is not covered. */
+    boolean hasReachedMinReadSeqNo() {
         RegisterState durable = store.getDurableState();
-        return isRecovered() && durable.voted() && durable.tick().seqNo() >= floorSeqNo;
+        return isRecovered() && durable.voted() && durable.tick().seqNo() >= recovery.getMinReadSeqNo();
     }
 
     void advanceSyncedTick(Tick tick) {
         syncedTick = tick;
     }
 
-    /**
-     * Takes a commit position of home. It does not bound the points of a replaced relay that is not fenced yet. Nor does it bound those
-     * of a history that home has lost, which two relays can publish until a point has passed the restore.
-     */
-    void offerHomeFloor(long probeNanoTime, CommitPosition position) {
-        long seqNo = position.seqNo();
-        firstHomeSeqNo = Math.min(firstHomeSeqNo, seqNo);
-        boolean fenced = mergedSeqNo >= 0 || (handoverNanos != null && probeNanoTime - handoverNanos >= 0);
-        if (isVoting() && (!isJoining() || fenced) && seqNo < floorSeqNo && excludesLostPoints(position)) {
-            homeFloorSeqNo = Math.min(homeFloorSeqNo, Math.max(seqNo, mergedSeqNo));
-            maybeTakeHomeFloor();
-        }
+    void offerHomePosition(long probeNanoTime, CommitPosition position) {
+        recovery.offerHomePosition(
+                probeNanoTime,
+                position.seqNo(),
+                () -> pointEpoch.raiseTo(readValue()).hasPassedRestores(position.history(), position.seqNo()));
     }
 
-    /** With the drain of a peer that has not answered, the operator abandons the points that only that peer may hold. */
-    private boolean excludesLostPoints(CommitPosition position) {
-        return mergedSeqNo >= 0
-                || pointEpoch.raiseTo(readValue()).hasPassedRestores(position.history(), position.seqNo())
-                || getVotingSet().listRelays().stream()
-                        .filter(relay -> !relay.equals(localNode) && !answeredPeers.contains(relay))
-                        .allMatch(relay -> context.getTopology().getState(relay) != NodeState.ACTIVE);
-    }
-
-    private void maybeTakeHomeFloor() {
-        if (homeFloorSeqNo >= floorSeqNo) {
-            return;
-        }
-        boolean hasPeerIncarnations =
-                peerIncarnations != null && store.getDurableState().includesIncarnations(peerIncarnations);
-        if (hasPeerIncarnations
-                ? mergedSeqNo >= 0 || hasWaitedForExpiry() || witness.excludesOtherProofs(getHighestIncarnation())
-                : hasWaitedForExpiry() && areBothPeersDrained()) {
-            lowerFloor(homeFloorSeqNo);
-        }
-    }
-
-    /** Two dead peers are replaced only on this relay's report, and until then no point can be published. */
     boolean areBothPeersDrained() {
-        return getVotingSet().listRelays().stream()
-                .noneMatch(relay ->
-                        !relay.equals(localNode) && context.getTopology().getState(relay) == NodeState.ACTIVE);
-    }
-
-    private boolean hasWaitedForExpiry() {
-        return context.loop().getNanoTime() - startNanos >= RegisterWitness.EXPIRY_WAIT.toNanos();
-    }
-
-    private long getHighestIncarnation() {
-        return store.getPendingState().getIncarnation(localNode);
-    }
-
-    private void maybeLogExpiryWait() {
-        if (!expiryWaitLogged && floorSeqNo == UNKNOWN_SEQ_NO && homeFloorSeqNo != UNKNOWN_SEQ_NO) {
-            expiryWaitLogged = true;
-            LOG.warn(
-                    "this relay votes once both peers answer, or with one of them at most {} s after its start, because no two witnesses prove the read point",
-                    RegisterWitness.EXPIRY_WAIT.toSeconds());
-        }
-    }
-
-    /** Takes a bound on all points published before this process started. The lowest bound serves soonest. */
-    private void lowerFloor(long seqNo) {
-        if (floorSeqNo == UNKNOWN_SEQ_NO) {
-            LOG.info("the read point resumes at or after seq_no {}", seqNo);
-        }
-        floorSeqNo = Math.min(floorSeqNo, seqNo);
+        return recovery.areBothPeersDrained();
     }
 
     private CompletableFuture<RegisterValue> exchangeTick(Tick candidate) {
         if (!isRecovered()
-                || Math.max(candidate.seqNo(), store.getPendingState().tick().seqNo()) < floorSeqNo) {
+                || Math.max(candidate.seqNo(), store.getPendingState().tick().seqNo()) < recovery.getMinReadSeqNo()) {
             throw ApiException.unavailable("relay [" + localNode + "] is recovering the read point");
         }
         // Two relays have synced the candidate. Waiting for this one too would stop reads while its log is behind.
         return respondWhen(() -> {
             RegisterState durable = store.getDurableState();
             if (durable.tick().seqNo() >= candidate.seqNo()) {
-                boolean current =
-                        durable.tick().seqNo() >= floorSeqNo && durable.getIncarnation(localNode) >= minimumIncarnation;
+                boolean current = durable.tick().seqNo() >= recovery.getMinReadSeqNo()
+                        && durable.getIncarnation(localNode) >= minimumIncarnation;
                 if (current && !durable.voted()) {
                     // Otherwise the majority that holds the point could pass for two empty disks after a power loss.
                     store.markVoted();
@@ -363,10 +257,10 @@ final class MaxRegister {
     /** Records the durable state in the witness, and returns whether the register is complete. */
     private boolean recordWitness() {
         RegisterState state = store.getDurableState();
-        boolean hasReachedFloor = hasReachedFloor()
+        boolean hasReachedMinReadSeqNo = hasReachedMinReadSeqNo()
                 && state.votingSet().findVoter(localNode).equals(getVotingSet().findVoter(localNode));
-        witness.recordState(state, hasReachedFloor, hasWaitedForExpiry());
-        return hasReachedFloor || hasWitnessProof();
+        witness.recordState(state, hasReachedMinReadSeqNo, recovery.hasWaitedForExpiry());
+        return hasReachedMinReadSeqNo || recovery.hasWitnessProof();
     }
 
     /** Every reply comes from here, so the witness has each state before another node does. */
@@ -424,16 +318,15 @@ final class MaxRegister {
                                 store.raiseState(value.tick(), value.incarnations());
                                 observeVotingSet(value.votingSet());
                                 values.add(value);
-                                answeredPeers.add(peer);
+                                recovery.recordMergeReply(peer, value);
                                 pointEpoch = pointEpoch.raiseTo(value);
-                                peerIncarnations = value.incarnations();
                             }
                             if (request.votingSet().version() != getVotingSet().version()) {
                                 return;
                             }
-                            maybeRecoverFromWitness(values);
+                            recovery.maybeRecoverFromWitness(values);
                             if (failure != null) {
-                                maybeForceRecovery(peer, values);
+                                recovery.maybeForceRecovery(peer, values);
                                 context.loop().schedule(MERGE_RETRY_DELAY, () -> mergePeer(peer, round));
                             } else if (values.size()
                                     == request.votingSet().voters().size()) {
@@ -452,7 +345,7 @@ final class MaxRegister {
     private void requestHandover(VotingSet votingSet) {
         String leavingRelay = votingSet.leavingRelay();
         if (leavingRelay == null
-                || merged
+                || recovery.isMerged()
                 || votingSet.version() != getVotingSet().version()) {
             return;
         }
@@ -467,27 +360,18 @@ final class MaxRegister {
                             if (failure != null) {
                                 context.loop().schedule(MERGE_RETRY_DELAY, () -> requestHandover(votingSet));
                             } else if (votingSet.version() == getVotingSet().version()) {
-                                acceptHandover(handover);
+                                recovery.acceptHandover(handover);
                             }
                         },
                         context.loop());
     }
 
-    private void acceptHandover(Handover handover) {
-        store.raiseState(handover.value().tick(), handover.value().incarnations());
-        handoverNanos = context.loop().getNanoTime();
-        if (handover.floorSeqNo() != UNKNOWN_SEQ_NO
-                && firstHomeSeqNo < getVotingSet().version()) {
-            lowerFloor(Math.max(
-                    handover.floorSeqNo(), store.getPendingState().tick().seqNo()));
-        }
-    }
-
     private void finishRound(MergeRound round) {
         RegisterMerge request = round.request();
         List<RegisterValue> values = round.values();
-        long finalIncarnation =
-                request.incarnation() == 0 ? getHighestIncarnation() + INCARNATION_INCREMENT : round.finalIncarnation();
+        long finalIncarnation = request.incarnation() == 0
+                ? recovery.getHighestIncarnation() + INCARNATION_INCREMENT
+                : round.finalIncarnation();
         if (request.incarnation() < finalIncarnation) {
             long lowestIncarnation = values.stream()
                     .skip(1)
@@ -500,38 +384,7 @@ final class MaxRegister {
                     finalIncarnation);
             return;
         }
-        merged = true;
-        forced = false;
         minimumIncarnation = request.incarnation();
-        witness.recordMerge(request.incarnation());
-        mergedSeqNo = store.getPendingState().tick().seqNo();
-        // Two empty registers may be the majority that held the point. Then only home can bound it.
-        if (values.stream().filter(RegisterValue::empty).count() < 2) {
-            lowerFloor(mergedSeqNo);
-        }
-    }
-
-    private boolean hasWitnessProof() {
-        return witness.hasProof(getHighestIncarnation());
-    }
-
-    /** Two complete registers include every published point, because each was confirmed by two of the three. */
-    private void maybeRecoverFromWitness(List<RegisterValue> values) {
-        if (hasWitnessProof() && values.stream().filter(RegisterValue::complete).count() >= 2) {
-            lowerFloor(store.getPendingState().tick().seqNo());
-        }
-    }
-
-    /** The override asserts that this disk is current. One that is evidently not still needs the floor from home. */
-    private void maybeForceRecovery(String unresponsivePeer, List<RegisterValue> values) {
-        if (!forced || values.size() < 2) {
-            return;
-        }
-        LOG.warn("recovery of the read point is forced without an answer from relay [{}]", unresponsivePeer);
-        forced = false;
-        mergedSeqNo = store.getPendingState().tick().seqNo();
-        if (!isJoining() && !values.getFirst().empty()) {
-            lowerFloor(mergedSeqNo);
-        }
+        recovery.finishMerge(request.incarnation(), values);
     }
 }

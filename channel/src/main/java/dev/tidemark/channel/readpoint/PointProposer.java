@@ -121,7 +121,7 @@ final class PointProposer {
     /** A relay does not confirm a point below its minimum read position, so such a point is not worth keeping. */
     private RegionMode getModeByLag(Tick point) {
         Long lagNanos = freshness.findLagNanos(point);
-        if (!register.hasReachedFloor()
+        if (!register.hasReachedMinReadSeqNo()
                 || (lagNanos != null && lagNanos <= loop.scaleTimeout(MAX_FRESH_LAG.toNanos()))) {
             return RegionMode.FRESH;
         }

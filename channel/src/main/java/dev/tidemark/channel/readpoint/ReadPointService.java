@@ -184,7 +184,7 @@ public final class ReadPointService implements RelayObserver {
         }
         LinkStatus link = linkStatus.get();
         return register.isVoting()
-                ? (register.hasReachedFloor() || (register.isRecovered() && register.areBothPeersDrained()))
+                ? (register.hasReachedMinReadSeqNo() || (register.isRecovered() && register.areBothPeersDrained()))
                         && pointProgress.isCurrent()
                 : register.getSyncedTick().seqNo() >= register.getFirstHomeSeqNo()
                         && register.getVotingSet().version()
@@ -330,7 +330,7 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void probeHomeAsLeaf() {
-        if (!register.isVoting() && register.getFirstHomeSeqNo() == MaxRegister.UNKNOWN_SEQ_NO) {
+        if (!register.isVoting() && register.getFirstHomeSeqNo() == RegisterRecovery.UNKNOWN_SEQ_NO) {
             sendProbe();
         }
     }
@@ -377,7 +377,7 @@ public final class ReadPointService implements RelayObserver {
             // A log that ends before home's epoch can still continue in a history that home has lost, whose points
             // exceed the position.
             if (history.containsEpoch(position.history().getLastEpochId())) {
-                register.offerHomeFloor(probeNanoTime, position);
+                register.offerHomePosition(probeNanoTime, position);
             }
         }
     }
@@ -391,7 +391,7 @@ public final class ReadPointService implements RelayObserver {
 
     private void reportRegion() {
         replicas.discardExpiredEntries();
-        if (register.hasReachedFloor()) {
+        if (register.hasReachedMinReadSeqNo()) {
             replicas.observePoint(store.getPendingState().tick());
         }
         readiness.probeNodes(logProgress.getRequiredSeqNo());
@@ -404,7 +404,7 @@ public final class ReadPointService implements RelayObserver {
                     .ifPresent(catalog -> lagLogger.logStages(status, register.getSyncedTick(), catalog));
             home.callLeader(Lane.CONTROL, new RegionReport(status), false, HOME_TIMEOUT);
         }
-        if (register.isJoining() && register.hasReachedFloor()) {
+        if (register.isJoining() && register.hasReachedMinReadSeqNo()) {
             home.callLeader(
                     Lane.CONTROL,
                     new RelayAdmission(region, register.getVotingSet().version()),

@@ -114,7 +114,7 @@ final class ReplicaTable {
         }
     }
 
-    /** Takes the register of a relay that has reached its floor. */
+    /** Takes the register of a relay that has reached its minimum read position. */
     void observePoint(Tick point) {
         firstPointNumber = Math.min(firstPointNumber, point.number());
         highestTickNumbers.values().removeIf(number -> isFarBehind(number, point));
