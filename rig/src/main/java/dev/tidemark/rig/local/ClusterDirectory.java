@@ -122,6 +122,7 @@ record ClusterDirectory(Path root) {
         synchronized (ClusterDirectory.class) {
             try {
                 Files.createDirectories(root.resolve("logs"));
+                Files.createDirectories(root.resolve("throttle"));
                 try (FileChannel channel = FileChannel.open(
                         root.resolve("local.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                     channel.lock();
