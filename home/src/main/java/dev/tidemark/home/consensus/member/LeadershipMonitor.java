@@ -37,7 +37,7 @@ final class LeadershipMonitor implements AutoCloseable {
 
     private record Decision(long term, StepDown stepDown) {}
 
-    /** May block on the lock of the log. */
+    /** May block on a lock of Ratis. It also requests transfers, because a node that lacks CPU takes 0.2 s to start a thread. */
     private final ThreadEventLoop samplerLoop = new ThreadEventLoop("raft-sampler");
 
     private final DelayTracker delayTracker = new DelayTracker();
@@ -142,8 +142,7 @@ final class LeadershipMonitor implements AutoCloseable {
                 && resignation.isDone()
                 && member.findHistoryConflict().isEmpty()) {
             List<String> successors = listSuccessors(endedTerm);
-            resignation = CompletableFuture.supplyAsync(
-                            () -> member.resignLeadership(successors), Thread::startVirtualThread)
+            resignation = CompletableFuture.supplyAsync(() -> member.resignLeadership(successors), samplerLoop)
                     .thenCompose(Function.identity());
         }
     }

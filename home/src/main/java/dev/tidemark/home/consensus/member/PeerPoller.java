@@ -42,8 +42,11 @@ final class PeerPoller {
         List<String> logNodes = context.getTopology().listLogNodes();
         answersByNode.keySet().retainAll(logNodes);
         answersByNode.values().removeIf(answer -> loop.getNanoTime() - answer.sentNanos() > maxAnswerAge.toNanos());
+        // A request to this node itself waits in the same local queues, which are no part of the network.
+        Answer ownAnswer = answersByNode.get(context.node().name());
         majorityRoundTripNanos = answersByNode.values().stream()
-                .mapToLong(Answer::roundTripNanos)
+                .mapToLong(answer ->
+                        ownAnswer == null ? 0 : Math.max(0, answer.roundTripNanos() - ownAnswer.roundTripNanos()))
                 .sorted()
                 .skip(logNodes.size() / 2)
                 .findFirst()
