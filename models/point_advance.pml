@@ -8,13 +8,14 @@
  * Faults: one relay stops, or hears nothing from copy 0. Copy 0 falls silent or cannot write its disk, and then returns
  * or counts as lost after a timeout. The region is either fresh or catching up. A copy that returns behind the point may replay
  * without end, and a catch-up may begin meanwhile. A copy that loses its disk may also replay without end, and has the same timeout.
+ * Index 1 may have a second shard that is lost throughout, so that it answers no search.
  *
  * Checked:
  *   - a point is synced on two relays, and any two live relays can confirm it;
  *   - the point passes a copy only for the sake of another index, only after a fault of that copy, and during a catch-up
  *     only once the copy is lost or has been passed;
- *   - a copy that cannot write answers until the point passes it;
- *   - when the system can take no further step, the point is at home's position.
+ *   - a copy that cannot write answers until the point passes it, which it does only for an index without a lost shard;
+ *   - when the system can take no further step, the point is at home's position, unless neither index could answer a search there.
  *
  * Each flag removes one rule:
  *   NO_SECOND_SYNC        the second relay need not have synced the tick
@@ -25,6 +26,7 @@
  *   AWAIT_PASSED          a catch-up waits for a copy that the point has passed
  *   NO_REPLAY_TIMEOUT     a catch-up waits for ever for a copy that replays far behind the point
  *   FAILURE_CLOSES_READER a copy that cannot write releases its ticks
+ *   PASS_FOR_LOST_INDEX   an index with a lost shard justifies passing a copy that can answer
  */
 #define TICKS 2
 #define NONE 3
@@ -33,7 +35,7 @@ mtype = { FOLLOWING, SILENT, FAILED, REPLAYING, PASSED };
 
 mtype state = FOLLOWING;  /* of copy 0 */
 byte point, synced[3], proposal[3], position[2], stopped_relay = NONE, isolated_relay = NONE;
-bool catching_up, timed_out, has_reader = true, had_fault;
+bool catching_up, timed_out, has_reader = true, had_fault, has_lost_shard;
 
 #define IS_UP(r) (r != stopped_relay)
 #define SEES_FOLLOWING(r) (state == FOLLOWING && r != isolated_relay)
@@ -52,7 +54,13 @@ bool catching_up, timed_out, has_reader = true, had_fault;
 #define MAY_RETURN(r) (catching_up && !timed_out && state != PASSED && r != isolated_relay)
 #endif
 
-#define PROPOSER_WAITS(r, t) (position[0] < t && (SEES_FOLLOWING(r) || MAY_RETURN(r)))
+#ifdef PASS_FOR_LOST_INDEX
+#define KEEPS_POINT(r) false
+#else
+#define KEEPS_POINT(r) (has_lost_shard && SEES_FAILED(r))
+#endif
+
+#define PROPOSER_WAITS(r, t) (position[0] < t && (SEES_FOLLOWING(r) || MAY_RETURN(r) || KEEPS_POINT(r)))
 #define MAY_PROPOSE(r, t) (IS_UP(r) && t > point && t != proposal[r] && t <= synced[r] && t <= position[1] && !PROPOSER_WAITS(r, t))
 
 /* The second relay waits only for what is reported to it: after its own restart, every dead node has just fallen silent. */
@@ -78,6 +86,7 @@ inline publish_tick(t) {
   point = t;
   assert((synced[0] >= point) + (synced[1] >= point) + (synced[2] >= point) >= 2);
   assert(position[1] >= point);
+  assert(position[0] >= point || state != FAILED || !has_lost_shard);
   assert(position[0] >= point || (had_fault && (!catching_up || timed_out || state == PASSED)))
 }
 
@@ -94,6 +103,7 @@ proctype Relay(byte r) {
 init {
   atomic {
     if :: catching_up = true :: skip fi;
+    if :: has_lost_shard = true :: skip fi;
     if :: isolated_relay = 0 :: skip fi;
     run Relay(0); run Relay(1); run Relay(2)
   }
@@ -115,6 +125,6 @@ init {
   :: d_step { state == PASSED && !catching_up -> catching_up = true }
   :: d_step { CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) < 2 -> assert(false) }
   :: d_step { position[0] >= point && !has_reader -> assert(has_reader) }
-  :: timeout -> assert(point == TICKS); break
+  :: timeout -> assert(point == TICKS || (has_lost_shard && (state == FAILED || state == REPLAYING) && point >= position[0])); break
   od
 }

@@ -29,3 +29,5 @@ log. That relay keeps its history until a re-seed, or until its `relay` director
 
 **Not covered.** If both histories have a catalog at the same position, and the new history's epoch there also spans the lost ticks, a proposing relay takes a replica's lost tick for its own. A restore cannot cause that,
 because its epoch ends with its own tick. By reading, rolled-back disks can.
+Three runs on real processes did not show it. They copied home's disks, changed the leader, wrote, and rolled the disks back, while two relays were cut off. That proves little: in the two logs that were kept, no replica failed, so it probably
+received no lost record. `EpochGuard` consults the peers before a relay enters a new epoch, so a reproduction may need peers that answer it, and yet do not copy that epoch.

@@ -14,3 +14,5 @@ lacks that point publishes nothing, and reports the mismatch.
 **Cost.** The wait of [297](297-old-relay-disk-vouches-for-rollback.md) lasts until the point has passed the reboot, not only the log.
 
 **Lead.** In the model, a register always knows its point's epoch. A real one reports none until it has fetched that point's catalog. If no answering register has it, only the index nodes object.
+The relays alone do not exclude this. In a variant of the model, a relay objects only to a point whose epoch it learned in a merge, and a register names that epoch only if its own log has lost records.
+That variant is violated, and holds if every register names the epoch. It has no index node and no fetch of a catalog. Not run on real processes.

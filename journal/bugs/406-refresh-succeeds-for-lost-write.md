@@ -15,3 +15,5 @@ It then answered 201, and a get returned 404.
 **Tests.** `RefreshWaitTest.reachesAPositionAfterAReseedOnlyIfTheBackupHasIt`, `succeedsWithAReseededShardOnlyIfTheBackupHasThePosition`.
 
 **Cost.** One more read of the point for each index of a request with `refresh`; not measured.
+
+**Lead.** A bulk that is sent in parts, and a `_delete_by_query`, wait only for their highest position, which is also the bulk's header. By reading, if a restore falls between two parts, a later part hides the loss of an earlier one.

@@ -11,6 +11,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -130,6 +131,7 @@ final class CandidateSelector {
                         (tick.seqNo() < registerTick.seqNo() ? point : registerTick).catalogSeqNo())
                 .or(() -> catalogs.apply(point.catalogSeqNo()));
         boolean held = catalog.indexes().isEmpty();
+        boolean partiallyHeld = false;
         boolean abstained = false;
         for (IndexMetadata index : catalog.indexes()) {
             Generation generation = index.getActiveGeneration(region);
@@ -138,14 +140,15 @@ final class CandidateSelector {
                             .flatMap(served -> served.findIndex(index.id()))
                             .map(served -> served.getActiveGeneration(region).number() != generation.number())
                             .orElse(generation.publicNumber() > 1);
-            Vote vote = index.listShards(generation).stream()
+            List<Vote> shardVotes = index.listShards(generation).stream()
                     .map(shard -> collectShardVote(index, shard, switching, tick, awaitsDownNodes))
-                    .max(Comparator.naturalOrder())
-                    .orElseThrow();
+                    .toList();
+            Vote vote = Collections.max(shardVotes);
             if (vote == Vote.BLOCKS) {
                 return vote;
             }
-            held |= vote == Vote.HOLDS;
+            held |= vote == Vote.HOLDS && !shardVotes.contains(Vote.LOST);
+            partiallyHeld |= vote == Vote.HOLDS || isRestoredAfterPoint(index);
             abstained |= vote == Vote.ABSTAINS;
         }
         // Deleting an index with a live replica keeps it fresh, and frees disk space that other indexes may lack.
@@ -156,8 +159,8 @@ final class CandidateSelector {
                                 current.restoreSeqNo() <= index.restoreSeqNo() || !isRestoredAfterPoint(current))
                         .isEmpty())
                 .anyMatch(index -> liveReplicas.keySet().stream().anyMatch(shard -> shard.indexId() == index.id()));
-        boolean restoresIndex = !abstained && catalog.indexes().stream().anyMatch(this::isRestoredAfterPoint);
-        if (held || restoresIndex) {
+        // An index that lacks a shard answers no search at the tick, so it does not justify passing another index.
+        if (held || (partiallyHeld && !abstained)) {
             return Vote.HOLDS;
         }
         return deletesServedIndex ? Vote.DELETES_INDEX : Vote.ABSTAINS;

@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case stops one index for good, or changes the members, and demands that everything else goes on. */
 class RecoveryScenarioTest {
@@ -149,12 +151,13 @@ class RecoveryScenarioTest {
         assertThat(getPointSeqNo()).isLessThan(reseedSeqNo);
     }
 
-    /** The third index holds the point back until the dead node times out, and both changes are committed by then. */
-    @Test
-    void deletionOfAnotherIndexDoesNotPassALaterCutoverToALostShard() {
+    /** The third index holds the point back until the dead node times out, and both changes are committed by then. With two shards, {@code reviews} loses only one, and the other holds every tick. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void deletionOfAnotherIndexDoesNotPassALaterCutoverToALostShard(int reviewsShardCount) {
         startCluster(new SizedRegion(2, 1, 1, 2));
         createOtherIndex(1, 1);
-        workload.createIndex("reviews", formatSettings(1, 0));
+        workload.createIndex("reviews", formatSettings(reviewsShardCount, 0));
         workload.beginRebuild(Workload.MAIN_INDEX, formatSettings(4, 0), "home", "manual");
         cluster.getSimulation().runFor(Duration.ofSeconds(5));
 
