@@ -1,0 +1,63 @@
+package dev.tidemark.index.postings;
+
+import static dev.tidemark.index.postings.MappedFile.INT_LAYOUT;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Whole doc ids, for a term so rare that a directory entry per 65,536 documents would be larger. Its loops mirror those
+ * of {@link ShortDocIds}, because vector instructions are generated only where the species is a constant.
+ */
+final class IntDocIds extends BucketedDocIds {
+    private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+
+    IntDocIds(MemorySegment memory, long offset, DocIdLayout layout) {
+        super(memory, offset, layout);
+    }
+
+    @Override
+    int findCeilingIndex(int bucket, int docId) {
+        int low = readBucketStart(bucket);
+        for (int high = readBucketStart(bucket + 1); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (memory.get(INT_LAYOUT, getOffset(middle)) < docId) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    @Override
+    public void readDocIds(int fromIndex, int count, int minDocId, int[] docIds) {
+        MemorySegment.copy(memory, INT_LAYOUT, getOffset(fromIndex), docIds, 0, count);
+    }
+
+    @Override
+    public void findIndexes(int[] docIds, int count, int[] indexes) {
+        for (int i = 0; i < count; i++) {
+            indexes[i] = readBucketStart(docIds[i] >>> shift);
+        }
+        for (int i = 0; i < count; i++) {
+            int docId = docIds[i];
+            int start = indexes[i];
+            int end = readBucketStart((docId >>> shift) + 1);
+            if (end - start > SPECIES.length()) {
+                start = findCeilingIndex(docId >>> shift, docId);
+                end = Math.min(end, start + 1);
+            }
+            int lane = IntVector.fromMemorySegment(SPECIES, memory, getOffset(start), ByteOrder.LITTLE_ENDIAN)
+                    .eq(docId)
+                    .firstTrue();
+            indexes[i] = (start + lane) | ((end - 1 - start - lane) >> (Integer.SIZE - 1));
+        }
+    }
+
+    private long getOffset(int index) {
+        return dataOffset + (long) index * Integer.BYTES;
+    }
+}
