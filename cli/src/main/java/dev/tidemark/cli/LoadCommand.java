@@ -1,6 +1,8 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.tools.LiveDisplay;
 import dev.tidemark.tools.client.BulkWriter;
 import dev.tidemark.tools.client.RequestFailedException;
@@ -21,6 +23,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -67,6 +70,12 @@ final class LoadCommand implements Callable<Integer> {
 
     @Option(names = "--overwrite", description = "Replaces documents of any version, and raises their versions by one.")
     boolean overwrite;
+
+    @Option(
+            names = "--priority",
+            paramLabel = "low|normal",
+            description = "Low leaves other writes and searches their capacity (default: low).")
+    WritePriority priority = WritePriority.LOW;
 
     @Option(names = "--dry-run", description = "Prints the documents as NDJSON, and writes nothing.")
     boolean dryRun;
@@ -225,6 +234,7 @@ final class LoadCommand implements Callable<Integer> {
                 new BulkWriter(target, RETRY_TIMEOUT),
                 indexName,
                 versioning,
+                acceptsPriority(target, display) ? priority.name().toLowerCase(Locale.ROOT) : null,
                 export == null ? null : export.getSharedSeqNo(),
                 rejectionPrinter);
         long startNanos = System.nanoTime();
@@ -247,6 +257,16 @@ final class LoadCommand implements Callable<Integer> {
             }
         }
         return upload.getTotals().rejectedCount();
+    }
+
+    /** A gateway of release 0.3.0 refuses the parameter, and may be a member until the cluster version is 0.4. */
+    private static boolean acceptsPriority(RestTarget target, LiveDisplay display) throws IOException {
+        String oldLabel = ClusterVersion.V0_3.getLabel();
+        return !sendWithRetries(target, RestRequest.create("GET", "/_cluster/health"), display)
+                .requireJson()
+                .path("cluster_version")
+                .asString(oldLabel)
+                .equals(oldLabel);
     }
 
     private static String formatTotals(DocumentUpload.Totals totals, long startNanos) {

@@ -224,6 +224,46 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     }
 
     @Test
+    void leavesAQuarterOfTheRequestsToNormalWrites() throws Exception {
+        connection.close();
+        gateway.close();
+        connectGateway(new SimulatedNetwork(new Simulation(1), TOPOLOGY)
+                .startRole("eu-1", Role.GATEWAY, new Settings(Map.of("http.max_concurrent_requests", "8"))));
+        List<RawConnection> connections = new ArrayList<>();
+        for (String target : List.of(
+                "POST /items/_bulk",
+                "PUT /items/_doc/1",
+                "POST /items/_doc",
+                "PUT /items/_create/1",
+                "POST /items/_update/1",
+                "DELETE /items/_doc/1")) {
+            connections.add(new RawConnection(gateway.getPort()));
+            connections
+                    .getLast()
+                    .sendRequest(
+                            target + "?priority=low",
+                            target.endsWith("_bulk")
+                                    ? formatBulk(2)
+                                    : target.startsWith("DELETE") ? "" : "{\"doc\":{}}");
+            assertThat(((WriteRequest) homeCalls.take().request()).lowPriority())
+                    .as(target)
+                    .isTrue();
+        }
+
+        connection.sendRequest("PUT /items/_doc/1?priority=low", "{}");
+        assertThat(connection.readResponse().getText())
+                .contains("429", "three quarters of [http.max_concurrent_requests]");
+        connection.sendRequest("PUT /items/_doc/1?priority=high", "{}");
+        assertThat(connection.readResponse().getText()).contains("400", "[priority]", "[low] or [normal]");
+        connection.sendRequest("PUT /items/_doc/1", "{}");
+        homeCalls.take().saveOperations();
+        assertThat(connection.readResponse().status()).isEqualTo(201);
+        for (RawConnection lowConnection : connections) {
+            lowConnection.close();
+        }
+    }
+
+    @Test
     void reportsTheFailedRebuildOfAMappingUpdate() throws Exception {
         IndexMetadata index = CATALOG.getIndex("items");
         String mappings = "{\"dynamic\":\"strict\"}";

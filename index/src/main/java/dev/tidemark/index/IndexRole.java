@@ -78,17 +78,19 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 services,
                 storage.listShards(),
                 listener -> RelayRegionLink.start(
-                        context,
-                        new FileDisk(directory.resolve("read-point")),
-                        positionExecutor,
-                        channel::isReceiving,
-                        view -> {
-                            channel.observeView(view);
-                            // The manager opens and reports no replica before its first view. Views repeat.
-                            if (warmedUp.isDone() || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
-                                listener.accept(view);
-                            }
-                        }));
+                                context,
+                                new FileDisk(directory.resolve("read-point")),
+                                positionExecutor,
+                                channel::isReceiving,
+                                view -> {
+                                    channel.observeView(view);
+                                    // The manager opens and reports no replica before its first view. Views repeat.
+                                    if (warmedUp.isDone()
+                                            || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
+                                        listener.accept(view);
+                                    }
+                                })
+                        .reportSearchDelay(scheduler.getReadQueue()::getRecentDelayMicros));
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
         searchService = ShardSearchService.start(context, this, scheduler.getReadQueue());
         storage.setSegmentWarmer(searchService::warmSegments);

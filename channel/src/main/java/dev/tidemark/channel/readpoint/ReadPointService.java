@@ -402,7 +402,8 @@ public final class ReadPointService implements RelayObserver {
             stateLogger.logChanges(status);
             store.findCatalog(status.point().catalogSeqNo())
                     .ifPresent(catalog -> lagLogger.logStages(status, register.getSyncedTick(), catalog));
-            home.callLeader(Lane.CONTROL, new RegionReport(status), false, HOME_TIMEOUT);
+            home.callLeader(
+                    Lane.CONTROL, new RegionReport(status, replicas.getMeanSearchDelayMicros()), false, HOME_TIMEOUT);
         }
         if (register.isJoining() && register.hasReachedMinReadSeqNo()) {
             home.callLeader(

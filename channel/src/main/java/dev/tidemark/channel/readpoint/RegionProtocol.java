@@ -15,9 +15,15 @@ public final class RegionProtocol {
      * @param processId random; with {@code sequence} it identifies a report that a newer one has overtaken
      * @param connected whether the node has recently had a reply from the receiving relay, can receive records, and has a
      *     disk that responds
+     * @param searchDelayMicros the mean queueing delay of its recent reads; 0 from release 0.3.0
      */
     record ReplicaReport(
-            long processId, long sequence, boolean connected, ServedPosition served, List<ReplicaStatus> replicas)
+            long processId,
+            long sequence,
+            boolean connected,
+            ServedPosition served,
+            List<ReplicaStatus> replicas,
+            long searchDelayMicros)
             implements Request<RegionPosition> {
         @Override
         public Class<RegionPosition> getResponseType() {

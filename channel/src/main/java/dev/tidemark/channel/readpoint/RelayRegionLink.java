@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reports an index node's replicas to the voting relays, and turns their replies into views. Thread-safe. */
@@ -41,6 +42,8 @@ public final class RelayRegionLink implements RegionLink {
     private final CatalogCache catalogs;
     private final ServedPositionStore served;
     private final long processId;
+
+    private volatile LongSupplier searchDelayMicros = () -> 0;
 
     // Guarded by this.
     private final Map<ShardId, ReplicaStatus> replicas = new LinkedHashMap<>();
@@ -98,6 +101,12 @@ public final class RelayRegionLink implements RegionLink {
         return link;
     }
 
+    /** Adds the node's search queue delay to each report, and returns this link. */
+    public RelayRegionLink reportSearchDelay(LongSupplier delayMicros) {
+        searchDelayMicros = delayMicros;
+        return this;
+    }
+
     @Override
     public synchronized void updateReplica(ReplicaStatus status) {
         ReplicaStatus previous = replicas.put(status.shard(), status);
@@ -142,6 +151,7 @@ public final class RelayRegionLink implements RegionLink {
                     .toList();
         }
         sequence++;
+        long delayMicros = searchDelayMicros.getAsLong();
         boolean canProgress = isReceiving.getAsBoolean() && !served.isDiskHung();
         long nowNanos = context.loop().getNanoTime();
         for (String relay :
@@ -149,7 +159,8 @@ public final class RelayRegionLink implements RegionLink {
             long replyAgeNanos = nowNanos - replyNanosByRelay.computeIfAbsent(relay, _ -> nowNanos);
             boolean connected = canProgress
                     && replyAgeNanos < context.loop().scaleTimeout(LivenessTimeouts.INDEX_NODE_TIMEOUT.toNanos());
-            ReplicaReport report = new ReplicaReport(processId, sequence, connected, served.getPosition(), statuses);
+            ReplicaReport report =
+                    new ReplicaReport(processId, sequence, connected, served.getPosition(), statuses, delayMicros);
             context.endpoint()
                     .call(new Address(relay, Role.RELAY), Lane.CONTROL, report, REPORT_TIMEOUT)
                     .whenComplete((reply, failure) -> context.loop().execute(() -> {

@@ -167,6 +167,14 @@ final class ReplicaTable {
         }
     }
 
+    long getMeanSearchDelayMicros() {
+        return Math.round(reports.entrySet().stream()
+                .filter(entry -> isLive(entry.getKey()))
+                .mapToLong(entry -> entry.getValue().report().searchDelayMicros())
+                .average()
+                .orElse(0));
+    }
+
     /** A node that sends but does not receive is not live: it would never do the work that the others leave to it. */
     boolean isLive(String node) {
         ReceivedReport received = reports.get(node);

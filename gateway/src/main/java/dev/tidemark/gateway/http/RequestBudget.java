@@ -16,6 +16,10 @@ final class RequestBudget {
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicInteger requestCount = new AtomicInteger();
 
+    // Guarded by this.
+    private long lowPriorityBytes;
+    private int lowPriorityCount;
+
     RequestBudget(long maxBytes, int maxRequestCount) {
         this.maxBytes = maxBytes;
         this.maxRequestCount = maxRequestCount;
@@ -55,6 +59,23 @@ final class RequestBudget {
         }
     }
 
+    /** Low-priority writes may wait for seconds, so they get three quarters of each bound. One alone may have more. */
+    private synchronized void addLowPriorityRequest(long byteCount) {
+        boolean exceedsBytes = lowPriorityBytes + byteCount > maxBytes - maxBytes / 4;
+        if (lowPriorityCount > 0 && (exceedsBytes || lowPriorityCount >= maxRequestCount - maxRequestCount / 4)) {
+            throw ApiException.rejected("writes of [priority] low have reached three quarters of ["
+                    + (exceedsBytes ? GatewaySettings.MEMORY_RATIO : GatewaySettings.MAX_REQUEST_COUNT).key()
+                    + "]; retry with backoff");
+        }
+        lowPriorityBytes += byteCount;
+        lowPriorityCount++;
+    }
+
+    private synchronized void removeLowPriorityRequest(long byteCount) {
+        lowPriorityBytes -= byteCount;
+        lowPriorityCount--;
+    }
+
     /** The share of one request. Thread-safe. */
     final class Reservation {
         private long reservedBytes;
@@ -73,6 +94,13 @@ final class RequestBudget {
                 throw e;
             }
             reservedBytes += byteCount;
+        }
+
+        /** Counts this request as a low-priority write until the result is run, or throws an {@link ApiException} of status 429. */
+        synchronized Runnable reserveLowPriorityShare() {
+            long byteCount = reservedBytes;
+            addLowPriorityRequest(byteCount);
+            return () -> removeLowPriorityRequest(byteCount);
         }
 
         /** Replaces the reserved amount, whatever the limit. */

@@ -183,6 +183,11 @@ public final class RestRequest {
         reservation.reserveBytes(byteCount);
     }
 
+    /** Counts this request as a low-priority write until the result is run, or throws an {@link ApiException} of status 429. */
+    public Runnable reserveLowPriorityShare() {
+        return reservation.reserveLowPriorityShare();
+    }
+
     /** Reserves an upper bound of the heap for the body as a JSON tree, which can be 40 times its size. */
     public void reserveMemoryForTree() {
         reserveMemory(estimateTreeBytes(body));

@@ -40,6 +40,7 @@ final class DeleteByQuery {
             ReadProtocol.FRESHNESS_PARAMETERS,
             "conflicts",
             "max_docs",
+            "priority",
             "refresh",
             "timeout",
             "wait_for_completion",

@@ -7,31 +7,37 @@ import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteSender;
 import dev.tidemark.transport.Lane;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Sends the writes that one request derives from the pages of a search, each page under its {@link IndexCondition}. The pages must not
  * overlap.
  */
 final class MatchWriter {
+    private static final long RETRY_DELAY_MILLIS = 200;
+
     private final RestRequest request;
     private final HomeClient home;
     private final WriteForwarder forwarder;
-    private final Duration timeout;
+    private final WriteOptions options;
     private final Executor workers;
     private boolean homeChecksConditions;
 
-    MatchWriter(RestRequest request, HomeClient home, WriteForwarder forwarder, Duration timeout, Executor workers) {
+    MatchWriter(
+            RestRequest request, HomeClient home, WriteForwarder forwarder, WriteOptions options, Executor workers) {
         this.request = request;
         this.home = home;
         this.forwarder = forwarder;
-        this.timeout = timeout;
+        this.options = options.withDefaultPriority(WritePriority.LOW);
         this.workers = workers;
     }
 
@@ -40,7 +46,7 @@ final class MatchWriter {
      * its error or its lack of matches may be outdated too.
      */
     CompletableFuture<Void> checkCondition(IndexCondition condition) {
-        return home.callLeader(Lane.REQUEST, new GetCatalogRequest(), true, timeout)
+        return home.callLeader(Lane.REQUEST, new GetCatalogRequest(), true, options.timeout())
                 .thenAcceptAsync(
                         response -> {
                             if (response.catalog().writeHold() != null) {
@@ -57,14 +63,45 @@ final class MatchWriter {
     /**
      * A violation of {@code condition} is the failure of the future, or the result of each operation after it. Each of {@code operations}
      * must have the condition's {@code indexName}, and the {@code seq_no} of its match as {@code if_seq_no}, which no document of
-     * another index has.
+     * another index has. Operations that are refused for lack of capacity are sent again, until {@code timeout} passes without progress.
      */
     CompletableFuture<List<WriteResult>> sendPage(IndexCondition condition, List<WriteOperation> operations) {
+        return sendWithRetries(condition, operations, System.nanoTime());
+    }
+
+    private CompletableFuture<List<WriteResult>> sendWithRetries(
+            IndexCondition condition, List<WriteOperation> operations, long progressNanos) {
+        return sendOperations(condition, operations).thenCompose(results -> {
+            // Home refuses either a whole request or its last operations.
+            List<WriteResult> executed = results.stream()
+                    .takeWhile(result -> !WriteSender.isOverloadError(result.error()))
+                    .toList();
+            long lastProgressNanos = executed.isEmpty() ? progressNanos : System.nanoTime();
+            if (executed.size() == results.size()
+                    || !results.stream()
+                            .skip(executed.size())
+                            .allMatch(result -> WriteSender.isOverloadError(result.error()))
+                    || System.nanoTime() - lastProgressNanos > options.timeout().toNanos()) {
+                return CompletableFuture.completedFuture(results);
+            }
+            return CompletableFuture.runAsync(
+                            request::authorizeRequest,
+                            CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, workers))
+                    .thenCompose(_ -> sendWithRetries(
+                            condition, operations.subList(executed.size(), operations.size()), lastProgressNanos))
+                    .exceptionally(_ -> results.subList(executed.size(), results.size()))
+                    .thenApply(remaining ->
+                            Stream.concat(executed.stream(), remaining.stream()).toList());
+        });
+    }
+
+    private CompletableFuture<List<WriteResult>> sendOperations(
+            IndexCondition condition, List<WriteOperation> operations) {
         CompletableFuture<Void> check = homeChecksConditions ? CompletableFuture.allOf() : checkCondition(condition);
         // The snapshot of an abandoned request may hold what its client has written since.
         return check.thenCompose(_ -> request.confirmConnection())
                 .thenComposeAsync(
-                        _ -> forwarder.sendRequest(new WriteRequest(operations).withIndexCondition(condition), timeout),
+                        _ -> forwarder.sendRequest(new WriteRequest(operations).withIndexCondition(condition), options),
                         workers);
     }
 }

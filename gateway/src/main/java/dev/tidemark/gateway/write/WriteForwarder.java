@@ -5,15 +5,23 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.WriteClassifier;
+import dev.tidemark.protocol.home.WriteClassifier.Ticket;
 import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteSender;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Sends writes to home, each at most once. Its futures never fail: a failure is the result of each write, with a 4xx
@@ -34,12 +42,20 @@ final class WriteForwarder {
 
     private final WriteSender sender;
     private final EventLoop loop;
+    private final WriteClassifier classifier;
+    private final Counter lowPriorityCounter;
     private final Duration defaultTimeout;
 
-    /** Single writes that share one request. The HTTP request budget bounds them. */
+    /** {@code tickets} is empty if the client has named the priority. */
+    private record Classification(WritePriority priority, List<Ticket> tickets) {}
+
+    private record SingleWrite(
+            WriteOperation operation, List<Ticket> tickets, CompletableFuture<List<WriteResult>> results) {}
+
+    /** Single writes that share one request for each priority. The HTTP request budget bounds them. */
     private static final class Group {
-        final List<WriteOperation> operations = new ArrayList<>();
-        final List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        final Map<WritePriority, List<SingleWrite>> writesByPriority = new EnumMap<>(WritePriority.class);
+        int writeCount;
         long byteCount;
     }
 
@@ -47,21 +63,69 @@ final class WriteForwarder {
     private Group pending = new Group();
     private long intervalEndNanos;
 
-    WriteForwarder(WriteSender sender, EventLoop loop, Duration defaultTimeout) {
+    WriteForwarder(WriteSender sender, RoleContext context, Duration defaultTimeout) {
         this.sender = sender;
-        this.loop = loop;
+        loop = context.loop();
+        classifier = new WriteClassifier(loop::getNanoTime);
+        lowPriorityCounter = context.metrics().counter("tidemark.write.low.priority");
         this.defaultTimeout = defaultTimeout;
         intervalEndNanos = loop.getNanoTime();
     }
 
     CompletableFuture<List<WriteResult>> sendOperations(List<WriteOperation> operations, WriteOptions options) {
-        return sendRequest(new WriteRequest(operations, options.forcesRefresh()), options.timeout());
+        return sendRequest(new WriteRequest(operations, options.forcesRefresh()), options);
     }
 
-    CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, Duration timeout) {
-        return sender.sendRequest(request, timeout)
-                .exceptionally(failure -> Collections.nCopies(
-                        request.operations().size(), WriteResult.ofFailure(classifyFailure(failure))));
+    CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, WriteOptions options) {
+        return sendSeparately(request, options, classifyRequest(request.operations(), options));
+    }
+
+    private Classification classifyRequest(List<WriteOperation> operations, WriteOptions options) {
+        if (options.priority() != null) {
+            return new Classification(options.priority(), List.of());
+        }
+        Ticket ticket = classifier.classifyRequest(operations);
+        return new Classification(ticket.getPriority(), List.of(ticket));
+    }
+
+    private CompletableFuture<List<WriteResult>> sendSeparately(
+            WriteRequest request, WriteOptions options, Classification classification) {
+        return admitWrites(
+                request.operations().size(),
+                options,
+                classification,
+                () -> transmitRequest(
+                        request.withPriority(classification.priority()), options.timeout(), classification.tickets()));
+    }
+
+    /** Calls {@code transmitter}, unless the writes have low priority and the gateway's share for those is in use. */
+    private CompletableFuture<List<WriteResult>> admitWrites(
+            int operationCount,
+            WriteOptions options,
+            Classification classification,
+            Supplier<CompletableFuture<List<WriteResult>>> transmitter) {
+        if (classification.priority() == WritePriority.NORMAL) {
+            return transmitter.get();
+        }
+        Runnable shareReleaser;
+        try {
+            shareReleaser = options.lowPriorityShare().get();
+        } catch (ApiException e) {
+            classification.tickets().forEach(Ticket::recordRefusal);
+            return CompletableFuture.completedFuture(createFailures(operationCount, e));
+        }
+        lowPriorityCounter.increment(operationCount);
+        return transmitter.get().whenComplete((_, _) -> shareReleaser.run());
+    }
+
+    private CompletableFuture<List<WriteResult>> transmitRequest(
+            WriteRequest request, Duration timeout, List<Ticket> tickets) {
+        return sender.sendRequest(request, timeout, tickets)
+                .exceptionally(failure -> createFailures(request.operations().size(), failure));
+    }
+
+    private static List<WriteResult> createFailures(int operationCount, Throwable failure) {
+        return Collections.nCopies(operationCount, WriteResult.ofFailure(classifyFailure(failure)));
     }
 
     private static ApiError classifyFailure(Throwable failure) {
@@ -78,29 +142,40 @@ final class WriteForwarder {
      * forces a refresh.
      */
     CompletableFuture<WriteResult> sendOperation(WriteOperation operation, WriteOptions options) {
+        Classification classification = classifyRequest(List.of(operation), options);
         if (operation.body().length > MAX_COALESCED_BODY_BYTES
                 || options.forcesRefresh()
                 || !options.timeout().equals(defaultTimeout)) {
-            return sendOperations(List.of(operation), options).thenApply(List::getFirst);
+            return sendSeparately(
+                            new WriteRequest(List.of(operation), options.forcesRefresh()), options, classification)
+                    .thenApply(List::getFirst);
         }
-        CompletableFuture<WriteResult> result = new CompletableFuture<>();
+        return admitWrites(1, options, classification, () -> coalesceWrite(operation, classification))
+                .thenApply(List::getFirst);
+    }
+
+    private CompletableFuture<List<WriteResult>> coalesceWrite(
+            WriteOperation operation, Classification classification) {
+        SingleWrite write = new SingleWrite(operation, classification.tickets(), new CompletableFuture<>());
         Group due = null;
         synchronized (this) {
             Group group = pending;
-            group.operations.add(operation);
-            group.results.add(result);
+            group.writesByPriority
+                    .computeIfAbsent(classification.priority(), _ -> new ArrayList<>())
+                    .add(write);
+            group.writeCount++;
             group.byteCount += operation.body().length + operation.id().length();
             long delayNanos = intervalEndNanos - loop.getNanoTime();
             if (delayNanos <= 0 || group.byteCount >= MAX_COALESCED_BYTES) {
                 due = takePending();
-            } else if (group.operations.size() == 1) {
+            } else if (group.writeCount == 1) {
                 loop.schedule(Duration.ofNanos(delayNanos), () -> sendIfPending(group));
             }
         }
         if (due != null) {
             sendGroup(due);
         }
-        return result;
+        return write.results();
     }
 
     private void sendIfPending(Group group) {
@@ -117,25 +192,35 @@ final class WriteForwarder {
     private synchronized Group takePending() {
         Group group = pending;
         pending = new Group();
-        intervalEndNanos = loop.getNanoTime()
-                + COALESCING_STEP.toNanos() * Math.min(group.operations.size(), MAX_COALESCING_STEP_COUNT);
+        intervalEndNanos =
+                loop.getNanoTime() + COALESCING_STEP.toNanos() * Math.min(group.writeCount, MAX_COALESCING_STEP_COUNT);
         return group;
     }
 
     private void sendGroup(Group group) {
+        group.writesByPriority.forEach(this::sendCoalescedWrites);
+    }
+
+    private void sendCoalescedWrites(WritePriority priority, List<SingleWrite> writes) {
         long startNanos = loop.getNanoTime();
-        sendRequest(new WriteRequest(group.operations, false, group.operations.size() > 1, null), defaultTimeout)
-                .thenAccept(results -> {
-                    for (int i = 0; i < results.size(); i++) {
-                        CompletableFuture<WriteResult> result = group.results.get(i);
-                        if (results.get(i).equals(WriteResult.SEPARATE_REQUEST_REQUIRED)) {
-                            Duration remainingTimeout = defaultTimeout.minusNanos(loop.getNanoTime() - startNanos);
-                            sendRequest(new WriteRequest(List.of(group.operations.get(i))), remainingTimeout)
-                                    .thenAccept(separateResults -> result.complete(separateResults.getFirst()));
-                        } else {
-                            result.complete(results.get(i));
-                        }
-                    }
-                });
+        WriteRequest request =
+                new WriteRequest(writes.stream().map(SingleWrite::operation).toList(), false, writes.size() > 1, null);
+        List<Ticket> tickets =
+                writes.stream().flatMap(write -> write.tickets().stream()).toList();
+        transmitRequest(request.withPriority(priority), defaultTimeout, tickets).thenAccept(results -> {
+            for (int i = 0; i < results.size(); i++) {
+                SingleWrite write = writes.get(i);
+                if (results.get(i).equals(WriteResult.SEPARATE_REQUEST_REQUIRED)) {
+                    Duration remainingTimeout = defaultTimeout.minusNanos(loop.getNanoTime() - startNanos);
+                    transmitRequest(
+                                    new WriteRequest(List.of(write.operation())).withPriority(priority),
+                                    remainingTimeout,
+                                    List.of())
+                            .thenAccept(write.results()::complete);
+                } else {
+                    write.results().complete(List.of(results.get(i)));
+                }
+            }
+        });
     }
 }

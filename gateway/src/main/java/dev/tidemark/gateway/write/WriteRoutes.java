@@ -36,7 +36,8 @@ import java.util.stream.IntStream;
 /** The endpoints that write documents. */
 public final class WriteRoutes {
     private static final String UPSERT_PARAMETER = "doc_as_upsert";
-    private static final Set<String> REQUEST_PARAMETERS = Set.of("refresh", "timeout", "wait_for_active_shards");
+    private static final Set<String> REQUEST_PARAMETERS =
+            Set.of("priority", "refresh", "timeout", "wait_for_active_shards");
     private static final Set<String> CONDITION_PARAMETERS =
             Set.of("version", "version_type", "if_seq_no", "if_primary_term", "if_max_seq_no");
 
@@ -55,7 +56,7 @@ public final class WriteRoutes {
     public WriteRoutes(
             RoleContext context, HomeClient home, ReadOperations reads, RegionWaiter waiter, Executor workers) {
         this.defaultTimeout = context.settings().get(GatewaySettings.WRITE_TIMEOUT);
-        this.forwarder = new WriteForwarder(new WriteSender(context, home), context.loop(), defaultTimeout);
+        this.forwarder = new WriteForwarder(new WriteSender(context, home), context, defaultTimeout);
         this.limits = WriteItemBuilder.Limits.of(context.settings());
         this.loop = context.loop();
         this.home = home;
@@ -165,7 +166,7 @@ public final class WriteRoutes {
         DeleteByQuery operation = new DeleteByQuery(
                 request,
                 reads,
-                new MatchWriter(request, home, forwarder, options.timeout(), workers),
+                new MatchWriter(request, home, forwarder, options, workers),
                 options.timeout(),
                 settings);
         FreshnessDemand demand = protocol.parseDemand(request);

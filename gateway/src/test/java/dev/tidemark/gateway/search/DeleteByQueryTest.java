@@ -67,6 +67,30 @@ class DeleteByQueryTest {
     }
 
     @Test
+    void repeatsTheDeletesThatHomeRefuses() throws IOException {
+        server.maxLowPriorityCount = 600;
+        assertThat(deleteMatches("{'match_all': {}}")
+                        .parseJson()
+                        .path("deleted")
+                        .asInt(0))
+                .isEqualTo(DOCUMENT_COUNT);
+        assertThat(countDocuments()).isZero();
+    }
+
+    @Test
+    void hasLowPriorityByDefault() throws IOException {
+        server.maxLowPriorityCount = 0;
+        String body = "{'query': {'match_all': {}}}";
+        JsonNode refused = server.sendPost(Access.WRITE, "/items/_delete_by_query?timeout=2s", body)
+                .parseJson();
+        assertThat(refused.at("/failures/0/status").asInt(0)).isEqualTo(429);
+        assertThat(server.sendPost(Access.WRITE, "/items/_delete_by_query?priority=normal", body)
+                        .status())
+                .isEqualTo(200);
+        assertThat(countDocuments()).isZero();
+    }
+
+    @Test
     void evaluatesEveryPageAtTheTimeOfTheFirst() throws IOException {
         server.deleteHook = () -> LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
         assertThat(deleteMatches("{'match_all': {}}").status()).isEqualTo(200);

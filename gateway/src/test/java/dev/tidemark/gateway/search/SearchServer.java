@@ -3,6 +3,7 @@ package dev.tidemark.gateway.search;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.ApiError;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.Role;
@@ -64,6 +65,9 @@ final class SearchServer implements HomeClient, AutoCloseable {
 
     /** The ids whose deletes get a version conflict. */
     final Set<String> changedIds = ConcurrentHashMap.newKeySet();
+
+    /** Home refuses the operations of a low-priority request after this many. */
+    volatile int maxLowPriorityCount = Integer.MAX_VALUE;
 
     volatile Catalog homeCatalog;
 
@@ -148,6 +152,16 @@ final class SearchServer implements HomeClient, AutoCloseable {
     }
 
     private WriteResponse applyDeletes(WriteRequest request) {
+        int refusedCount = request.operations().size() - maxLowPriorityCount;
+        if (request.lowPriority() && refusedCount > 0) {
+            List<WriteResult> results = new ArrayList<>(
+                    applyDeletes(new WriteRequest(request.operations().subList(0, maxLowPriorityCount)))
+                            .results());
+            results.addAll(Collections.nCopies(
+                    refusedCount,
+                    WriteResult.ofFailure(ApiException.rejected("queue timeout").toError())));
+            return new WriteResponse(results, TIMESTAMP);
+        }
         Optional<ApiError> violation = Optional.ofNullable(request.indexCondition())
                 .filter(_ -> homeCatalog.supports(ClusterVersion.V0_4))
                 .flatMap(condition -> condition.findViolation(homeCatalog));

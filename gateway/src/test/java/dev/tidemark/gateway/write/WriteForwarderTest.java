@@ -62,14 +62,14 @@ class WriteForwarderTest implements HomeClient {
                 "us", List.of(new NodeSpec("eu-1", "eu", List.of(Role.GATEWAY), "127.0.0.1", 1, 0, 0, Map.of())));
         RoleContext context =
                 new SimulatedNetwork(simulation, topology).startRole("eu-1", Role.GATEWAY, Settings.DEFAULTS);
-        WriteForwarder forwarder = new WriteForwarder(new WriteSender(context, this), context.loop(), TIMEOUT);
+        WriteForwarder forwarder = new WriteForwarder(new WriteSender(context, this), context, TIMEOUT);
 
         List<CompletableFuture<WriteResult>> results = new ArrayList<>();
         for (String id : ids) {
             byte[] body = new byte[id.equals("large") ? 10_000 : 1000];
             results.add(forwarder.sendOperation(
                     new WriteOperation(WriteOperation.Type.INDEX, "items", id, body, null),
-                    new WriteOptions(WriteOptions.Refresh.FALSE, TIMEOUT)));
+                    new WriteOptions(WriteOptions.Refresh.FALSE, TIMEOUT, null, () -> () -> {})));
         }
         simulation.runFor(Duration.ofSeconds(1));
         return results.stream()

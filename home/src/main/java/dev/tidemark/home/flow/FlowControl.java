@@ -4,18 +4,22 @@ import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.HomeSettings;
+import dev.tidemark.protocol.home.WritePriority;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Admits records at the lowest rate that any reporting region can take, but at least at {@code write.min_rate}. A
- * record costs one write per KiB, weighted by its analysis, and at least one. Confined to the sequencer's event loop.
+ * record costs one write per KiB, weighted by its analysis, and at least one. Low-priority records also have a {@link
+ * LowPriorityLimit}. Confined to the sequencer's event loop.
  */
 public final class FlowControl {
     private static final Logger LOG = LoggerFactory.getLogger(FlowControl.class);
@@ -48,6 +52,8 @@ public final class FlowControl {
     private final Set<String> unreportedRegions = new HashSet<>();
 
     private final Map<String, Long> drainedSeqNosByRegion = new LinkedHashMap<>();
+    private final Map<String, RegionQueues> queuesByRegion = new LinkedHashMap<>();
+    private final LowPriorityLimit lowPriorityLimit;
     private final AnalysisWindow analysisWindow = new AnalysisWindow();
 
     private double availableCost;
@@ -60,6 +66,7 @@ public final class FlowControl {
         this.loop = loop;
         this.timeline = timeline;
         minimumRate = settings.get(HomeSettings.MIN_WRITE_RATE);
+        lowPriorityLimit = new LowPriorityLimit(minimumRate);
         tickInterval = settings.get(CoreSettings.TICK_INTERVAL).toNanos() / NANOS_PER_SECOND;
         startNanos = loop.getNanoTime();
         initialRate =
@@ -102,7 +109,45 @@ public final class FlowControl {
         secondCopySeqNos.forEach((node, seqNo) -> limitsByNode
                 .computeIfAbsent(node, _ -> createLimit(writeRate))
                 .updateProgress(measureProgress(seqNo), writeRate));
+        updateRecordDelay(
+                region,
+                syncedSeqNo,
+                Stream.concat(Stream.of(pointLimits.getOrDefault(region, limit)), limitsByNode.values().stream()));
         refillBudget();
+    }
+
+    /** The backlog of an outage does not count, because slower writes would not end it. */
+    private void updateRecordDelay(String region, long syncedSeqNo, Stream<RegionRateLimit> limits) {
+        double time = getTime();
+        long nanoTime = loop.getNanoTime();
+        getQueues(region)
+                .updateRecordDelay(
+                        time,
+                        (nanoTime - timeline.getAppliedByNanos(syncedSeqNo, nanoTime)) / NANOS_PER_SECOND,
+                        limits.filter(limit -> limit.getState(time).isBacklogBounded())
+                                .max(Comparator.comparingDouble(RegionRateLimit::getBacklogAgeSeconds))
+                                .orElse(null));
+    }
+
+    /** Takes the mean time for which searches queue on the index nodes of {@code region}. */
+    public void updateSearchDelay(String region, long delayMicros) {
+        getQueues(region).updateSearchDelay(getTime(), delayMicros / 1e6);
+    }
+
+    private RegionQueues getQueues(String region) {
+        return queuesByRegion.computeIfAbsent(region, _ -> new RegionQueues());
+    }
+
+    public LowPriorityLimit getLowPriorityLimit() {
+        return lowPriorityLimit;
+    }
+
+    /** Returns whether low-priority writes have budget. With {@code precedesNormalWrites}, only their guaranteed rate counts. */
+    public boolean admitsLowPriority(boolean precedesNormalWrites) {
+        if (getTime() - refillTime >= MIN_ADMISSION_DELAY.toNanos() / NANOS_PER_SECOND) {
+            refillBudget();
+        }
+        return lowPriorityLimit.hasBudget(precedesNormalWrites);
     }
 
     /**
@@ -145,8 +190,12 @@ public final class FlowControl {
     }
 
     /** Charges an admitted record. The budget may become negative, so that a record of any size is admitted. */
-    public void chargeCost(double cost) {
+    public void chargeCost(double cost, WritePriority priority) {
         availableCost -= cost;
+        switch (priority) {
+            case NORMAL -> lowPriorityLimit.recordNormalCost(cost);
+            case LOW -> lowPriorityLimit.recordLowCost(cost);
+        }
     }
 
     /** Charges the admitted record at {@code seqNo} for the steps of analysis that its cost does not cover. */
@@ -218,6 +267,14 @@ public final class FlowControl {
                 : averageRateLimit + (rate - averageRateLimit) * Math.min(1, (time - refillTime) / AVERAGING_SECONDS);
         refillTime = time;
         rateLimit = rate;
+        lowPriorityLimit.updateRate(
+                time,
+                rate,
+                queuesByRegion.values().stream()
+                        .map(queues -> queues.getRecordQueue(time))
+                        .max(Comparator.comparingDouble(RegionQueues.RecordQueue::excessSeconds))
+                        .orElse(RegionQueues.RecordQueue.NONE),
+                queuesByRegion.values().stream().anyMatch(queues -> queues.areSearchesDelayed(time)));
     }
 
     private double getTime() {

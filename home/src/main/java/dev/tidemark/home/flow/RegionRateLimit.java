@@ -108,6 +108,14 @@ final class RegionRateLimit {
         return time - latest.time() > reportTimeout ? State.UNREACHABLE : state;
     }
 
+    double computeDrainRate(double windowSeconds) {
+        return history.computeRate(latest.time() - windowSeconds, latest.time());
+    }
+
+    double getBacklogAgeSeconds() {
+        return latest.backlogAgeSeconds();
+    }
+
     /** Returns whether the region is unreachable, or has returned with an old backlog. */
     boolean hasOutage(double time) {
         return getState(time) == State.UNREACHABLE || isRecoveringFromOutage();

@@ -63,6 +63,7 @@ public final class LeaderService {
         registerHandler(CommitProbe.class, (current, _) -> current.probeCommitPosition());
         registerHandler(RefreshRequest.class, (current, _) -> current.refreshRegions());
         registerHandler(RegionReport.class, (current, report) -> {
+            current.getFlowControl().updateSearchDelay(report.status().region(), report.searchDelayMicros());
             current.acceptReport(report.status());
             return CompletableFuture.completedFuture(new Acknowledgement());
         });
@@ -97,6 +98,9 @@ public final class LeaderService {
         registerGauge(
                 "tidemark.home.write.rate.limit",
                 current -> current.getFlowControl().getRateLimit());
+        registerGauge(
+                "tidemark.home.write.low.priority.rate.limit",
+                current -> current.getFlowControl().getLowPriorityLimit().getRate());
         registerGauge(
                 "tidemark.home.write.pending.bytes",
                 current -> current.getSequencer().getPendingBytes());

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.home.write.SourceChecks;
 import dev.tidemark.protocol.home.WriteDelivery;
 import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import java.util.List;
@@ -33,6 +34,7 @@ final class PendingRequest {
     private final List<WriteOperation> operations;
     private final boolean tickRequested;
     private final boolean coalesced;
+    private final WritePriority priority;
     private final WriteDelivery delivery;
     private final @Nullable IndexCondition indexCondition;
     private final long arrivalNanos;
@@ -54,6 +56,7 @@ final class PendingRequest {
         this.delivery = delivery;
         operations = request.operations();
         tickRequested = request.tickRequested();
+        priority = request.getPriority();
         coalesced = request.coalesced();
         indexCondition = request.indexCondition();
         this.arrivalNanos = arrivalNanos;
@@ -72,6 +75,10 @@ final class PendingRequest {
         return tickRequested;
     }
 
+    WritePriority getPriority() {
+        return priority;
+    }
+
     boolean isCoalesced() {
         return coalesced;
     }
@@ -83,6 +90,11 @@ final class PendingRequest {
 
     long getArrivalNanos() {
         return arrivalNanos;
+    }
+
+    /** Returns what remained of its {@code timeout} on arrival. */
+    long getTimeoutNanos() {
+        return delivery.attempt().deadlineNanos() - arrivalNanos;
     }
 
     long getByteCount() {

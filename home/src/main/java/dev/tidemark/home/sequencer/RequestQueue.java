@@ -19,6 +19,7 @@ final class RequestQueue {
     private final long timeoutNanos;
     private final Consumer<Item> onTimeout;
     private long roundOperationCount;
+    private long delayCount;
 
     /** Passes the remaining items of a request that has waited for {@code timeoutNanos} to {@code onTimeout}. */
     RequestQueue(long timeoutNanos, Consumer<Item> onTimeout) {
@@ -33,6 +34,15 @@ final class RequestQueue {
     /** Returns about how many operations precede the first quantum of a request that is added now. */
     long getRoundOperationCount() {
         return roundOperationCount;
+    }
+
+    /** Records that requests of this queue wait for capacity. */
+    void recordDelay() {
+        delayCount++;
+    }
+
+    long getDelayCount() {
+        return delayCount;
     }
 
     void addRequest(PendingRequest request) {

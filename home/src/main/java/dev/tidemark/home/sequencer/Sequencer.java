@@ -6,6 +6,7 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.flow.FlowControl;
+import dev.tidemark.home.sequencer.AdmissionQueues.Share;
 import dev.tidemark.home.sequencer.PendingRequest.Item;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
@@ -13,6 +14,7 @@ import dev.tidemark.home.write.Resolution;
 import dev.tidemark.home.write.WriteSchema;
 import dev.tidemark.protocol.home.WriteDelivery;
 import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import io.micrometer.core.instrument.Timer;
@@ -30,13 +32,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts the writes of one term in order.
  *
- * <p>Queued requests fill slices round-robin, so that a small request does not wait for a large one. Workers resolve
+ * <p>The queued requests of one priority fill slices round-robin, so that a small request does not wait for a large one. Workers resolve
  * the slices speculatively and in parallel. The serial step takes them in order, resolves again only a write whose
  * document has changed since, and proposes the records. A request is answered when an entry that follows all of its
  * operations is committed, whether or not it emitted a record. Confined to the term's event loop.
  */
 public final class Sequencer {
-    private static final long MAX_PENDING_BYTES = FixedPool.PENDING_WRITES.getBytes();
     private static final long MAX_RECENT_BYTES = FixedPool.RECENT_WRITES.getBytes();
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
     private static final Duration STORE_RETRY_DELAY = Duration.ofMillis(100);
@@ -50,8 +51,10 @@ public final class Sequencer {
     /** A prepared slice of updates to large documents holds about 2 MB. */
     private static final long HEAP_SLICE_COUNT = FixedPool.PREPARED_WRITES.getBytes() / (2 << 20);
 
-    /** A request is refused on arrival if it would wait for this part of the queue timeout for its first quantum. */
-    private static final double MAX_FIRST_QUANTUM_WAIT_RATIO = 0.25;
+    private static final Duration LOW_PRIORITY_POLL_INTERVAL = Duration.ofMillis(4);
+
+    /** A request that takes this long to sequence counts as queued, also if flow control has not delayed it. */
+    private static final Duration MIN_QUEUED_DURATION = Duration.ofMillis(50);
 
     private static final WriteResult EXPIRED_RESULT = WriteResult.ofFailure(
             ApiException.rejected("the write was not admitted within its [timeout]; retry with backoff")
@@ -66,12 +69,21 @@ public final class Sequencer {
     private static final class Slice {
         final Deque<Item> items;
         final long expectedBytes;
+        final Share share;
+
+        /** Charged to the share until the slice ends, when each record has been charged its own cost. */
+        final double expectedCost;
+
         WritePreparer.@Nullable PreparedWrites prepared;
 
         /** The store's position when the slice was submitted; the worker's lookups see at least this. */
         long readableSeqNo;
 
-        Slice(Deque<Item> items) {
+        Slice(Share share, Deque<Item> items) {
+            this.share = share;
+            expectedCost = items.stream()
+                    .mapToDouble(item -> FlowControl.computeCost(item.getExpectedRecordBytes()))
+                    .sum();
             this.items = items;
             expectedBytes =
                     items.stream().mapToLong(Item::getExpectedRecordBytes).sum();
@@ -89,12 +101,12 @@ public final class Sequencer {
     private final RecentWrites recentWrites = new RecentWrites();
     private final WritePreparer preparer;
     private final Set<PendingRequest> unanswered = new LinkedHashSet<>();
-    private final RequestQueue queue;
+    private final AdmissionQueues queues;
     private final Deque<Slice> slices = new ArrayDeque<>();
     private WriteSchema schema;
-    private volatile long pendingBytes;
     private long sliceBytes;
     private boolean paused;
+    private boolean lowPriorityPollScheduled;
 
     /** The {@code store} must show every record of an earlier term. */
     public Sequencer(LeaderTerm term, Proposer proposer, DocumentReader store, FlowControl flowControl) {
@@ -108,7 +120,7 @@ public final class Sequencer {
         timeoutResult = WriteResult.ofFailure(ApiException.rejected("the write was not admitted within "
                         + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
                 .toError());
-        queue = new RequestQueue(queueTimeout.toNanos(), item -> completeItem(item, timeoutResult));
+        queues = new AdmissionQueues(flowControl, queueTimeout, item -> completeItem(item, timeoutResult));
         preparer = new WritePreparer(store, recentWrites);
         schema = new WriteSchema(proposer.getCatalog(), term.settings());
     }
@@ -123,14 +135,14 @@ public final class Sequencer {
                 writeRequest, delivery, committedResults, term.loop().getNanoTime());
         if (committedResults.isEmpty()) {
             checkWriteHold(writeRequest);
-            checkCapacity(request);
+            queues.checkCapacity(request);
         }
-        addPendingBytes(request.getByteCount());
+        queues.addPendingBytes(request.getPriority(), request.getByteCount());
         unanswered.add(request);
         if (request.getUntakenCount() == 0) {
             respondAfterCommit(request);
         } else {
-            queue.addRequest(request);
+            getQueue(request).addRequest(request);
             fillSlices();
         }
         return request.getResponse();
@@ -144,22 +156,14 @@ public final class Sequencer {
         }
     }
 
-    private void checkCapacity(PendingRequest request) {
-        if (pendingBytes > 0 && pendingBytes + request.getByteCount() > MAX_PENDING_BYTES) {
-            throw ApiException.rejected("the home log has " + pendingBytes
-                    + " bytes of pending writes, and its limit is " + MAX_PENDING_BYTES + "; retry with backoff");
-        }
-        double rateLimit = flowControl.getExpectedRate();
-        if (queue.getRoundOperationCount() / rateLimit * 1_000
-                > queueTimeout.toMillis() * MAX_FIRST_QUANTUM_WAIT_RATIO) {
-            throw ApiException.rejected("flow control admits " + Math.round(rateLimit) + " writes per second, and "
-                    + queue.getRoundOperationCount() + " writes are ahead of this request; retry with backoff");
-        }
+    /** Returns a counter that rises while requests of {@code priority} wait for capacity. */
+    long getDelayCount(WritePriority priority) {
+        return queues.getQueue(priority).getDelayCount();
     }
 
     /** Returns the size of the requests that have not been answered. Thread-safe. */
     public long getPendingBytes() {
-        return pendingBytes;
+        return queues.getPendingBytes();
     }
 
     /** Fails every unanswered request: as not executed if none of its records reached the log, else as unknown. */
@@ -171,15 +175,32 @@ public final class Sequencer {
 
     private void fillSlices() {
         long maxSliceCount = computeMaxSliceCount();
-        while (!queue.isEmpty()
-                && slices.size() < maxSliceCount
-                && sliceBytes < 2L * term.workerCount() * RequestQueue.MAX_QUANTUM_BYTES) {
-            Slice slice = new Slice(queue.takeSlice(term.loop().getNanoTime(), slices.size() < term.workerCount()));
+        while (slices.size() < maxSliceCount && sliceBytes < 2L * term.workerCount() * RequestQueue.MAX_QUANTUM_BYTES) {
+            Share share = queues.selectShare();
+            if (share == null) {
+                scheduleLowPriorityPoll();
+                return;
+            }
+            Slice slice = new Slice(
+                    share,
+                    queues.getQueue(share.getPriority())
+                            .takeSlice(term.loop().getNanoTime(), slices.size() < term.workerCount()));
             if (!slice.items.isEmpty()) {
                 slices.addLast(slice);
                 sliceBytes += slice.expectedBytes;
+                queues.chargeShare(share, slice.expectedCost);
                 prepareSlice(slice);
             }
+        }
+    }
+
+    private void scheduleLowPriorityPoll() {
+        if (!lowPriorityPollScheduled && !queues.getQueue(WritePriority.LOW).isEmpty()) {
+            lowPriorityPollScheduled = true;
+            term.loop().schedule(LOW_PRIORITY_POLL_INTERVAL, () -> {
+                lowPriorityPollScheduled = false;
+                sequenceSlices();
+            });
         }
     }
 
@@ -227,6 +248,7 @@ public final class Sequencer {
             WritePreparer.PreparedWrites prepared = slice.prepared;
             if (slice.items.isEmpty()) {
                 sliceBytes -= slices.removeFirst().expectedBytes;
+                queues.chargeShare(slice.share, -slice.expectedCost);
                 recentWrites.evictWrites(findEvictableSeqNo(), 0);
             } else if (prepared == null) {
                 break;
@@ -236,7 +258,7 @@ public final class Sequencer {
             } else if (!prepared.hasUsableWrite(refreshSchema())) {
                 prepareSlice(slice);
             } else if (admitWrite()) {
-                sequenceWrite(slice.items.removeFirst(), prepared.resolveNextWrite());
+                sequenceWrite(slice.items.removeFirst(), prepared.resolveNextWrite(), slice.share);
             }
         }
         fillSlices();
@@ -261,6 +283,7 @@ public final class Sequencer {
         }
         if (!delay.isZero()) {
             paused = true;
+            slices.forEach(slice -> queues.getQueue(slice.share.getPriority()).recordDelay());
             term.loop().schedule(delay, () -> {
                 paused = false;
                 sequenceSlices();
@@ -269,7 +292,7 @@ public final class Sequencer {
         return !paused;
     }
 
-    private void sequenceWrite(Item item, Resolution resolution) {
+    private void sequenceWrite(Item item, Resolution resolution, Share share) {
         // Nothing else is sequenced between this check and the record, even if the process pauses there.
         if (item.request().isExpired(term.loop().getNanoTime())) {
             completeItem(item, EXPIRED_RESULT);
@@ -295,13 +318,15 @@ public final class Sequencer {
                     return;
                 }
                 double cost = FlowControl.computeCost(change.cost().weightedBytes());
-                flowControl.chargeCost(cost);
+                flowControl.chargeCost(cost, share.getPriority());
+                queues.chargeShare(share, cost);
                 flowControl.chargeExcessSteps(record.seqNo(), change.cost().excessStepCount());
                 recentWrites.addState(change.key(), state);
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.proposeDocument(record, change.delta(), recordBytes, cost);
-                queue.updateExpectedRecordBytes(item, change.cost().weightedBytes());
+                getQueue(item.request())
+                        .updateExpectedRecordBytes(item, change.cost().weightedBytes());
                 completeItem(item, result);
             }
         }
@@ -310,7 +335,7 @@ public final class Sequencer {
     /** The other writes of a coalesced request must not wait for {@code item}, so it returns to its sender. */
     private void deferExpensiveWrite(Item item, Consumer<List<WriteOperation>> resumer) {
         if (item.request().isCoalesced() && !item.request().hasTimedOut()) {
-            queue.requeueItemsAfter(item, 0);
+            getQueue(item.request()).requeueItemsAfter(item, 0);
             completeItem(item, WriteResult.SEPARATE_REQUEST_REQUIRED);
         } else {
             suspendRequest(item, resumer);
@@ -324,12 +349,12 @@ public final class Sequencer {
             completeItem(item, timeoutResult);
             return;
         }
-        queue.removeRequest(request);
+        getQueue(request).removeRequest(request);
         resumer.accept(request.withdrawItemsFrom(item));
     }
 
     private void resumeRequest(PendingRequest request) {
-        queue.addRequest(request);
+        getQueue(request).addRequest(request);
         sequenceSlices();
     }
 
@@ -371,6 +396,9 @@ public final class Sequencer {
 
     private void respondAfterCommit(PendingRequest request) {
         recordLatency(sequenceLatency, request);
+        if (term.loop().getNanoTime() - request.getArrivalNanos() > MIN_QUEUED_DURATION.toNanos()) {
+            getQueue(request).recordDelay();
+        }
         if (request.isTickRequested()) {
             proposer.requestTick();
         }
@@ -379,7 +407,7 @@ public final class Sequencer {
         saved.thenRun(() -> {
             recordLatency(totalLatency, request);
             unanswered.remove(request);
-            addPendingBytes(-request.getByteCount());
+            queues.addPendingBytes(request.getPriority(), -request.getByteCount());
             request.sendResponse();
         });
     }
@@ -388,8 +416,7 @@ public final class Sequencer {
         timer.record(term.loop().getNanoTime() - request.getArrivalNanos(), TimeUnit.NANOSECONDS);
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes the field.
-    private void addPendingBytes(long byteCount) {
-        pendingBytes += byteCount;
+    private RequestQueue getQueue(PendingRequest request) {
+        return queues.getQueue(request.getPriority());
     }
 }

@@ -50,13 +50,15 @@ public final class WriteDeduplicator {
         if (!delivery.unconfirmedAttempts().stream().allMatch(attempt -> history.containsEpoch(attempt.epochId()))) {
             return reportUnknownOutcome(request).thenApply(this::createResponse);
         }
+        long delayCount = sequencer.getDelayCount(request.getPriority());
         CompletableFuture<List<WriteResult>> results = resentRequests.get(delivery.requestId());
         if (results == null) {
             results = delivery.unconfirmedAttempts().isEmpty()
                     ? executeFirstAttempt(request, delivery)
                     : executeResentRequest(request, delivery);
         }
-        return results.thenApply(this::createResponse);
+        return results.thenApply(values -> new WriteResponse(
+                values, proposer.createTimestamp(), sequencer.getDelayCount(request.getPriority()) > delayCount));
     }
 
     private CompletableFuture<List<WriteResult>> executeFirstAttempt(WriteRequest request, WriteDelivery delivery) {

@@ -39,6 +39,9 @@ public final class ReadQueue {
 
     private static final long OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** The time constant of the mean in {@link #getRecentDelayMicros}. */
+    private static final double DELAY_AVERAGING_NANOS = 200e6;
+
     /** The most threads, and the most reads that wait for them. */
     public record Limits(int workerCount, int queueSize) {}
 
@@ -58,6 +61,9 @@ public final class ReadQueue {
     private long lastShortDelayNanos;
     private long lastCheckNanos;
     private long delayedNanos;
+    private double recentWaitNanos;
+    private double recentReadCount;
+    private long lastAveragingNanos;
     private int workerCount;
     private int runningCount;
     private boolean checkScheduled;
@@ -94,6 +100,7 @@ public final class ReadQueue {
     ReadQueue(EventLoop loop, Limits limits, Executor pool, IntSupplier applyTaskCount, Timer delayTimer) {
         this.delayTimer = delayTimer;
         this.loop = loop;
+        lastAveragingNanos = loop.getNanoTime();
         this.limits = limits;
         this.pool = pool;
         this.applyTaskCount = applyTaskCount;
@@ -153,6 +160,16 @@ public final class ReadQueue {
     /** Returns the total time for which {@link #isDelayed} has been true. */
     synchronized double getDelayedSeconds() {
         return delayedNanos / 1e9;
+    }
+
+    /** Returns the mean queueing delay of the recent reads and of the next one, by which home throttles low-priority writes. */
+    public synchronized long getRecentDelayMicros() {
+        long nowNanos = loop.getNanoTime();
+        double retainedRatio = Math.exp((lastAveragingNanos - nowNanos) / DELAY_AVERAGING_NANOS);
+        lastAveragingNanos = nowNanos;
+        recentWaitNanos *= retainedRatio;
+        recentReadCount *= retainedRatio;
+        return Math.round((recentWaitNanos + getWaitNanos(firstRounds, nowNanos)) / (recentReadCount + 1) / 1_000);
     }
 
     private boolean hasBacklog() {
@@ -241,7 +258,10 @@ public final class ReadQueue {
     private synchronized @Nullable Task<?> takeTask() {
         if (getQueueSize() > 0 && workerCount <= computeWorkerLimit()) {
             runningCount++;
-            return laterRounds.isEmpty() ? firstRounds.remove() : laterRounds.remove();
+            Task<?> task = laterRounds.isEmpty() ? firstRounds.remove() : laterRounds.remove();
+            recentWaitNanos += (double) (loop.getNanoTime() - task.submittedNanos);
+            recentReadCount++;
+            return task;
         }
         if (--workerCount == 0 && closed) {
             drained.countDown();

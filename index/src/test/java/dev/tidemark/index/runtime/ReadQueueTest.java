@@ -47,6 +47,17 @@ class ReadQueueTest {
     }
 
     @Test
+    void reportsTheDelayOfQueuedReadsUntilItHasEnded() {
+        Semaphore permits = new Semaphore(0);
+        for (int i = 0; i < 3; i++) {
+            submitBlockedRead(permits);
+        }
+        await().atMost(TIMEOUT).until(() -> queue.getRecentDelayMicros() > 50_000);
+        permits.release(3);
+        await().atMost(TIMEOUT).until(() -> queue.getRecentDelayMicros() < 5_000);
+    }
+
+    @Test
     void completesReadsBeforeAndAfterABlockedOne() {
         Semaphore first = new Semaphore(0);
         Semaphore others = new Semaphore(0);

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.home;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.transport.Request;
 import java.util.List;
@@ -13,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  *     analysis then gets {@link WriteResult#SEPARATE_REQUEST_REQUIRED}.
  * @param delivery set by {@link WriteSender}; without it, the leader executes nothing and returns its timestamp
  * @param indexCondition an operation fails unless this holds at its position. A leader of release 0.3.0 ignores it.
+ * @param lowPriority whether the priority is {@link WritePriority#LOW}. A leader of release 0.3.0 ignores it.
  */
 public record WriteRequest(
         List<WriteOperation> operations,
         boolean tickRequested,
         boolean coalesced,
         @Nullable WriteDelivery delivery,
-        @Nullable IndexCondition indexCondition)
+        @Nullable IndexCondition indexCondition,
+        boolean lowPriority)
         implements Request<WriteResponse>, HomeClient.Resendable {
     public WriteRequest(List<WriteOperation> operations) {
         this(operations, false);
@@ -34,15 +37,25 @@ public record WriteRequest(
             boolean tickRequested,
             boolean coalesced,
             @Nullable WriteDelivery delivery) {
-        this(operations, tickRequested, coalesced, delivery, null);
+        this(operations, tickRequested, coalesced, delivery, null, false);
     }
 
     public WriteRequest withIndexCondition(IndexCondition newCondition) {
-        return new WriteRequest(operations, tickRequested, coalesced, delivery, newCondition);
+        return new WriteRequest(operations, tickRequested, coalesced, delivery, newCondition, lowPriority);
     }
 
     public WriteRequest withDelivery(WriteDelivery newDelivery) {
-        return new WriteRequest(operations, tickRequested, coalesced, newDelivery, indexCondition);
+        return new WriteRequest(operations, tickRequested, coalesced, newDelivery, indexCondition, lowPriority);
+    }
+
+    public WriteRequest withPriority(WritePriority priority) {
+        return new WriteRequest(
+                operations, tickRequested, coalesced, delivery, indexCondition, priority == WritePriority.LOW);
+    }
+
+    @JsonIgnore
+    public WritePriority getPriority() {
+        return lowPriority ? WritePriority.LOW : WritePriority.NORMAL;
     }
 
     @Override

@@ -8,8 +8,13 @@ import java.util.List;
  *
  * @param results one for each operation, in the same order; none if the request was not addressed to the epoch of
  *     {@code timestamp}, and so was not executed
+ * @param queued whether requests of its priority waited for admission while it was pending
  */
-public record WriteResponse(List<WriteResult> results, LeaderTimestamp timestamp) {
+public record WriteResponse(List<WriteResult> results, LeaderTimestamp timestamp, boolean queued) {
+    public WriteResponse(List<WriteResult> results, LeaderTimestamp timestamp) {
+        this(results, timestamp, false);
+    }
+
     /** A gateway of release 0.3.0 sends neither a {@link CatalogChangeRequest} nor {@code if_max_seq_no} without this property. */
     @JsonProperty
     boolean ordersCatalogChanges() {

@@ -1,9 +1,11 @@
 package dev.tidemark.protocol.home;
 
+import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.protocol.home.WriteDelivery.Attempt;
+import dev.tidemark.protocol.home.WriteFlow.Admission;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.net.NoRouteToHostException;
@@ -29,6 +31,8 @@ public final class WriteSender {
     /** A deadline loses 1% of the sample's age, and no refresh succeeds on a route that is slower than its timeout. */
     private static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(30);
 
+    private static final String OVERLOAD_ERROR_TYPE = ApiException.rejected("").getType();
+
     private final HomeClient home;
     private final EventLoop loop;
     private final long senderId;
@@ -47,9 +51,20 @@ public final class WriteSender {
      * operations are not saved. With any other failure their outcome is unknown.
      */
     public CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, Duration timeout) {
-        Call call = new Call(request, timeout);
+        return sendRequest(request, timeout, List.of());
+    }
+
+    /** As {@link #sendRequest(WriteRequest, Duration)}, and reports to {@code tickets} whether the request had to wait. */
+    public CompletableFuture<List<WriteResult>> sendRequest(
+            WriteRequest request, Duration timeout, List<WriteClassifier.Ticket> tickets) {
+        Call call = new Call(request, timeout, tickets);
         call.startAttempt();
         return call.results;
+    }
+
+    /** Returns whether {@code error} refuses a write for lack of capacity. A write hold has the same status. */
+    public static boolean isOverloadError(@Nullable ApiError error) {
+        return error != null && error.type().equals(OVERLOAD_ERROR_TYPE);
     }
 
     private void refreshSample() {
@@ -74,8 +89,10 @@ public final class WriteSender {
         private final WriteRequest request;
         private final Duration timeout;
         private final long deadlineNanos;
+        private final List<WriteClassifier.Ticket> tickets;
 
-        Call(WriteRequest request, Duration timeout) {
+        Call(WriteRequest request, Duration timeout, List<WriteClassifier.Ticket> tickets) {
+            this.tickets = tickets;
             this.request = request;
             this.timeout = timeout;
             deadlineNanos = loop.getNanoTime() + timeout.toNanos();
@@ -115,6 +132,7 @@ public final class WriteSender {
                             sendAttempt(sample);
                         } else {
                             long epochId = sample.timestamp().epochId();
+                            recordAdmission(response.queued() ? Admission.QUEUED : Admission.IMMEDIATE);
                             results.complete(response.results().stream()
                                     .map(result -> result.withEpochId(epochId))
                                     .toList());
@@ -122,16 +140,27 @@ public final class WriteSender {
                     });
         }
 
+        private void recordAdmission(Admission admission) {
+            tickets.forEach(ticket -> ticket.recordAdmission(admission));
+        }
+
+        private void failRequest(Throwable failure) {
+            recordAdmission(
+                    failure instanceof ApiException error && isOverloadError(error.toError())
+                            ? Admission.REFUSED
+                            : Admission.UNKNOWN);
+            results.completeExceptionally(failure);
+        }
+
         private void handleFailure(@Nullable WriteDelivery delivery, Throwable failure) {
             if (!(failure instanceof ApiException error)) {
-                results.completeExceptionally(failure);
+                failRequest(failure);
             } else if (error.getCause() instanceof NoRouteToHostException
                     || (error.getStatus() != 503 && unconfirmedAttempts.isEmpty())) {
-                results.completeExceptionally(error);
+                failRequest(error);
             } else if (deadlineNanos - loop.getNanoTime() <= RESEND_DELAY.toNanos()) {
-                results.completeExceptionally(
-                        ApiException.unavailable("home did not confirm the write within its [timeout] of "
-                                + timeout.toMillis() + " ms: " + error.getReason()));
+                failRequest(ApiException.unavailable("home did not confirm the write within its [timeout] of "
+                        + timeout.toMillis() + " ms: " + error.getReason()));
             } else {
                 if (delivery != null && !unconfirmedAttempts.contains(delivery.attempt())) {
                     unconfirmedAttempts.add(delivery.attempt());

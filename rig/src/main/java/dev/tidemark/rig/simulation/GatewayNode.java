@@ -13,7 +13,9 @@ import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.WriteClassifier;
 import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteSender;
@@ -38,15 +40,18 @@ final class GatewayNode {
     private final Checkers checkers;
     private final HomeClient home;
     private final WriteSender writeSender;
+    private final WriteClassifier classifier;
     private final CatalogChangeSender changeSender;
     private final RegionReader reader;
     private int pendingReadCount;
+    private long lowPriorityCount;
 
     GatewayNode(RoleContext context, Checkers checkers) {
         this.region = context.node().region();
         this.checkers = checkers;
         home = new RoutingHomeClient(context);
         writeSender = new WriteSender(context, home);
+        classifier = new WriteClassifier(context.loop()::getNanoTime);
         changeSender = new CatalogChangeSender(context, home);
         reader = RegionReadExecutor.start(context, home, context.loop());
     }
@@ -56,7 +61,14 @@ final class GatewayNode {
     }
 
     CompletableFuture<List<WriteResult>> sendWrites(List<WriteOperation> operations) {
-        return writeSender.sendRequest(new WriteRequest(operations), WRITE_TIMEOUT);
+        WriteClassifier.Ticket ticket = classifier.classifyRequest(operations);
+        lowPriorityCount += ticket.getPriority() == WritePriority.LOW ? operations.size() : 0;
+        return writeSender.sendRequest(
+                new WriteRequest(operations).withPriority(ticket.getPriority()), WRITE_TIMEOUT, List.of(ticket));
+    }
+
+    long getLowPriorityCount() {
+        return lowPriorityCount;
     }
 
     CompletableFuture<CatalogResponse> callHome(CatalogChange change) {

@@ -105,18 +105,20 @@ public final class DocumentUpload {
 
     /**
      * {@code rejectionConsumer} is called from several threads. With a {@code maxReplacedSeqNo}, a row is rejected if its
-     * document was written after that position.
+     * document was written after that position. Without a {@code priority}, the gateway chooses it.
      */
     public DocumentUpload(
             BulkWriter writer,
             String indexName,
             Versioning versioning,
+            @Nullable String priority,
             @Nullable Long maxReplacedSeqNo,
             Consumer<Row.Rejected> rejectionConsumer) {
         this.maxReplacedSeqNo = maxReplacedSeqNo;
         this.writer = writer;
         this.versioning = versioning;
-        this.bulkPath = "/" + RestRequest.encodeSegment(indexName) + "/_bulk";
+        this.bulkPath = "/" + RestRequest.encodeSegment(indexName) + "/_bulk"
+                + (priority == null ? "" : "?priority=" + priority);
         this.rejectionConsumer = rejectionConsumer;
     }
 
