@@ -10,7 +10,6 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.LeaderTimestamp;
 import dev.tidemark.protocol.home.WriteOperation;
-import dev.tidemark.protocol.home.WriteOperation.Type;
 import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
@@ -122,8 +121,8 @@ class WriteClassifierTest implements HomeClient {
     @Test
     void coalescesSingleWritesOnlyWithinTheirPriority() {
         for (int i = 0; i < 5; i++) {
-            sendWrites("batch", 1, WritePriority.LOW, Type.DELETE);
-            sendWrites("paced", 1, null, Type.DELETE);
+            sendWrites("batch", 1, WritePriority.LOW, WriteOperation.Type.DELETE);
+            sendWrites("paced", 1, null, WriteOperation.Type.DELETE);
         }
         runPacedWrites(0, 1);
 
@@ -132,14 +131,14 @@ class WriteClassifierTest implements HomeClient {
     }
 
     private void sendUnthrottled(int bulkSize) {
-        sendWrites("batch", bulkSize, null, Type.UPDATE)
+        sendWrites("batch", bulkSize, null, WriteOperation.Type.UPDATE)
                 .thenAccept(result -> simulation.schedule(
                         random.nextLong(result.error() == null ? 20_000_000 : 500_000_000),
                         () -> sendUnthrottled(bulkSize)));
     }
 
     private CompletableFuture<WriteResult> sendWrites(
-            String id, int count, @Nullable WritePriority priority, Type... types) {
+            String id, int count, @Nullable WritePriority priority, WriteOperation.Type... types) {
         WriteOptions options = new WriteOptions(WriteOptions.Refresh.FALSE, TIMEOUT, priority, () -> () -> {});
         List<WriteOperation> operations = IntStream.range(0, count)
                 .mapToObj(i -> new WriteOperation(types[i % types.length], "items", id, new byte[0], null))
@@ -154,11 +153,11 @@ class WriteClassifierTest implements HomeClient {
         for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
             for (int millisecond = 0; millisecond < 1_000 / STEPS_PER_SECOND; millisecond++) {
                 if (random.nextInt(100 * 1_000) < writeRate) {
-                    sendWrites("paced", 100, null, Type.values());
+                    sendWrites("paced", 100, null, WriteOperation.Type.values());
                 }
             }
             if (writeRate > 0 && step % 5 == 0) {
-                sendWrites("paced", 1, null, Type.DELETE);
+                sendWrites("paced", 1, null, WriteOperation.Type.DELETE);
             }
             simulation.runFor(Duration.ofSeconds(1).dividedBy(STEPS_PER_SECOND));
             budget = Math.min(budget, 0) + capacity / STEPS_PER_SECOND;
