@@ -99,9 +99,7 @@ class WriteClassifierTest implements HomeClient {
         runPacedWrites(10_000, 20);
 
         assertThat(lowCountsById).containsOnlyKeys("batch");
-        assertThat(normalCountsById.getOrDefault("batch", 0))
-                .as("the allowance of every flow")
-                .isLessThanOrEqualTo(50 * 20);
+        assertThat(normalCountsById).containsOnlyKeys("paced");
     }
 
     @Test

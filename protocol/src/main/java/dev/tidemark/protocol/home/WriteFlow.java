@@ -26,7 +26,7 @@ final class WriteFlow {
 
     private static final int STEADY_INTERVAL_COUNT = 16;
 
-    /** Every flow may send at this rate, so that a few writes that queue behind a batch job are not taken for one. */
+    /** A flow with few pending writes may send at this rate, because it may only be waiting behind a batch job. */
     private static final double MIN_ALLOWANCE_RATE = 50;
 
     /** The allowance per write of the paced rate. It covers the load of another gateway that fails. */
@@ -96,7 +96,8 @@ final class WriteFlow {
     }
 
     WritePriority startRequest(long cost, double time) {
-        double allowanceRate = MIN_ALLOWANCE_RATE + ALLOWANCE_RATIO * pacedRate;
+        boolean isLight = pendingCost <= MIN_ALLOWANCE_RATE * ALLOWANCE_SECONDS;
+        double allowanceRate = (isLight ? MIN_ALLOWANCE_RATE : 0) + ALLOWANCE_RATIO * pacedRate;
         allowance = Math.min(allowanceRate * ALLOWANCE_SECONDS, allowance + allowanceRate * (time - lastRequestTime));
         lastRequestTime = time;
         WritePriority priority = state == State.PACED || cost <= allowance ? WritePriority.NORMAL : WritePriority.LOW;

@@ -75,6 +75,9 @@ final class BatchJob {
         long savedCount = WriteResult.parseResponse(response, true, options.batchBulkSize).stream()
                 .filter(WriteResult::isSaved)
                 .count();
+        if (savedCount == 0) {
+            return 0;
+        }
         recorder.measurements()
                 .recordNanos(
                         Series.BATCH_WRITE,
