@@ -59,7 +59,7 @@ public final class SearchExperiment {
             memory = allocateMemory(memory.byteSize(), options).copyFrom(memory);
         }
         // Another encoding is written to anonymous memory, so it must be compared with "2mb" or "4kb".
-        MemorySegment copy = allocateMemory(3 * memory.byteSize(), options);
+        MemorySegment copy = allocateMemory(5 * memory.byteSize(), options);
         OutputStreamIndexOutput copyOutput = new OutputStreamIndexOutput("copy", "copy", openStream(copy), 1 << 13);
         BitWriter output = new BitWriter(copyOutput);
         TermList[] lists = new TermList[corpus.headers[family].length];

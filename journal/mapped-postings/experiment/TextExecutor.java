@@ -268,11 +268,7 @@ final class TextExecutor {
             Source lead = order.get(i);
             List<Source> earlier = order.subList(0, i);
             scanList(lead.list, 0, endDocId, count -> {
-                count = filterRows(count);
-                if (combined && firstField > 0) {
-                    probeSource(lead, count, indexes);
-                    count = retainBySign(count, indexes, 1);
-                }
+                count = retainSearchedFields(lead, filterRows(count));
                 for (Source source : earlier) {
                     probeSource(source, count, indexes);
                     count = retainBySign(count, indexes, 0);
@@ -280,6 +276,14 @@ final class TextExecutor {
                 return (matchCount += count) < COUNT_LIMIT;
             });
         }
+    }
+
+    private int retainSearchedFields(Source lead, int count) {
+        if (!combined || firstField == 0) {
+            return count;
+        }
+        probeSource(lead, count, indexes);
+        return retainBySign(count, indexes, 1);
     }
 
     /** Collects each match from the first list of its first matching clause. */
@@ -290,7 +294,7 @@ final class TextExecutor {
                 for (Source lead : clause[term]) {
                     int excludedMask = earlierMask;
                     scanList(lead.list, from, to, count -> {
-                        collectMatches(filterRows(retainCandidates(clause, lead.term + 1, search.requiredCount - 1, count)), excludedMask,
+                        collectMatches(retainSearchedFields(lead, filterRows(retainCandidates(clause, lead.term + 1, search.requiredCount - 1, count))), excludedMask,
                                 clauses.size() > 1 ? lead.firstField : -1, counts);
                         return true;
                     });
