@@ -29,8 +29,10 @@ public final class WanNode implements RelayObserver {
     public static void main(String[] arguments) throws InterruptedException, IOException {
         Topology topology = new Topology("home", List.of(
                 createNode("home-1", 1, Role.LOG), createNode("home-2", 2, Role.LOG),
-                createNode("home-3", 3, Role.LOG), createNode("far-1", 4, Role.RELAY, Role.INDEX)));
-        Settings settings = new Settings(Map.of("channel.reorder_ratio", "0.1", "channel.duplicate_ratio", "0.1",
+                createNode("home-3", 3, Role.LOG), createNode("far-1", 4, Role.RELAY, Role.INDEX),
+                createNode("far-2", 5, Role.RELAY, Role.INDEX), createNode("far-3", 6, Role.RELAY, Role.INDEX)));
+        String faultRatio = System.getenv().getOrDefault("FAULT_RATIO", "0.1");
+        Settings settings = new Settings(Map.of("channel.reorder_ratio", faultRatio, "channel.duplicate_ratio", faultRatio,
                 "channel.retention_bytes", "400mb", "security.directory", arguments[3]));
         if (arguments[0].equals("certificates")) {
             CertificateAuthority authority = CertificateAuthority.openAuthority(new SecurityDirectory(Path.of(arguments[3])), "wan");
@@ -69,7 +71,11 @@ public final class WanNode implements RelayObserver {
         for (long i = 1; ; i++) {
             channel.setLeader(context.node().name().equals(i * BATCH_NANOS < electionSeconds * 1e9 ? "home-1" : "home-3"));
             channel.appendBatch(history.listBatches().removeFirst());
-            LockSupport.parkNanos(startNanos + i * BATCH_NANOS - System.nanoTime());
+            // The writes of the 0.7 s before an election wait for it, and are then committed at four times their rate.
+            double seconds = i * BATCH_NANOS / 1e9;
+            double heldSeconds = seconds - (electionSeconds - 0.7);
+            double commitSeconds = heldSeconds < 0 ? seconds : Math.max(seconds, electionSeconds + heldSeconds / 4);
+            LockSupport.parkNanos(startNanos + (long) (commitSeconds * 1e9) - System.nanoTime());
             double rampFactor = Math.min(1, Math.pow(i * BATCH_NANOS / 8e9, 2));
             int payloadBytes = 1 + (int) (rampFactor * computeBurstFactor(i * BATCH_NANOS / 1e9) * random.nextExponential() * megabits * BATCH_NANOS / 8e3);
             history.addOpaqueBatch(Arrays.copyOf(emptyPayload, payloadBytes), i % BATCHES_PER_TICK == 0);
@@ -89,11 +95,12 @@ public final class WanNode implements RelayObserver {
             throws InterruptedException {
         RelayRole.start(context, disk, DiskThreads.createExecutor("disk-"), (_, _) -> new WanNode());
         BackfillClient client = new BackfillClient(indexContext);
-        for (int i = 0; i < Integer.getInteger("requests", 96); i++) {
+        int requestCount = Integer.parseInt(System.getenv().getOrDefault("BACKFILL_REQUESTS", "96"));
+        for (int i = 0; i < requestCount && context.node().name().equals("far-3"); i++) {
             fetchRepeatedly(indexContext.loop(), client);
         }
         while (true) {
-            Thread.sleep(50);
+            Thread.sleep(10);
             long elapsedNanos = System.nanoTime() - startNanos;
             long lagNanos = elapsedNanos - (syncedTickNumber - 1) * BATCHES_PER_TICK * BATCH_NANOS;
             System.out.println("sample " + elapsedNanos / 1e9 + " " + lagNanos / 1e9 + " " + bulkBytes);
@@ -106,6 +113,11 @@ public final class WanNode implements RelayObserver {
                     bulkBytes += chunk == null ? 0 : chunk.payload().length;
                     fetchRepeatedly(loop, client);
                 }, loop));
+    }
+
+    @Override
+    public CompletableFuture<Tick> fetchReadPoint() {
+        return CompletableFuture.completedFuture(Tick.ZERO);
     }
 
     @Override
