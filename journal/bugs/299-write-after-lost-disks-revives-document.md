@@ -11,4 +11,6 @@ gives each loss one hold, so `resume-writes` is final.
 
 **Cost.** After a reboot of most log nodes, writes wait for one report from each region, for at most 5 s of the term. Not measured.
 
-**Limit.** If only a region that is cut off has the lost writes, there is no hold. Home cannot tell that from a power loss beside an ordinary cut, after which writes must resume. No Spin model or cluster simulation covers the hold.
+**Limit.** If only a region that is cut off has the lost writes, there is no hold. Home cannot tell that from a power loss beside an ordinary cut, after which writes must resume. No Spin model covers the hold.
+
+**The simulation** was not run before the fix landed, and seed 943 then stalled: the report with which it requests a re-seed began a hold, which its operator never ended. It now does.

@@ -19,6 +19,7 @@ import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
+import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.RemoveNodeRequest;
 import dev.tidemark.protocol.home.ReseedRequest;
 import dev.tidemark.protocol.home.RestoreIndexRequest;
@@ -100,6 +101,17 @@ final class Workload {
         RegionStatus status = new RegionStatus(
                 cluster.listRegions().getLast(), "restored", Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
         callHome(new RegionReport(status)).thenRun(() -> callHome(new ReseedRequest()));
+        scheduleWriteHoldRelease();
+    }
+
+    /** That report can begin a write hold, also after a delay. No write is lost, so the operator declines the exports. */
+    private void scheduleWriteHoldRelease() {
+        cluster.getSimulation().schedule(Duration.ofSeconds(1).toNanos(), () -> {
+            if (cluster.getCatalog().writeHold() != null) {
+                callHome(new ReleaseWriteHoldRequest());
+            }
+            scheduleWriteHoldRelease();
+        });
     }
 
     void deleteIndex(String name) {
