@@ -1,7 +1,5 @@
 # Leaving a slow parent
 
-**Not applied yet.** The change is in [standby-parent.patch](standby-parent.patch). With it, seed 943 of the simulation ended under a write hold that nothing lifts.
-
 2027-01-09. **Decision:** a source's peers judge whether it is slow, and say so in the statuses that subscribers already poll. There is no standby subscription, and a relay does not
 try another log node on its own evidence.
 

@@ -8,7 +8,7 @@
 
 **Options and wrong guesses** are in [standby-parent.md](../standby-parent.md).
 
-**Open.** The fix and its test are in [a patch](../standby-parent.patch). Peers report a late or lagging node, and subscribers leave one that a majority reports. Inside a region, a slow stream is evidence too.
+**Fix.** Peers report a late or lagging node, and subscribers leave one that a majority reports. Inside a region, a slow stream is evidence too.
 
 **Test.** `SlowNodeTest`.
 

@@ -9,4 +9,4 @@
 **Tried.** A trial of another log node bounds the lag at 1.5 s, but raised it from 2.3 to as much as 4.1 s when the link was the cause. [standby-parent.md](../standby-parent.md) has the patch.
 Evidence that does not cross the link should decide instead, such as the rate of that node's stream to home's own relay.
 
-**Test.** `SlowNodeTest.leavesALogNodeThatOnlySendsSlowly`, an expected failure, in the patch of 303.
+**Test.** `SlowNodeTest.leavesALogNodeThatOnlySendsSlowly`, an expected failure.

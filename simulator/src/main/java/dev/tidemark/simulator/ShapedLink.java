@@ -118,7 +118,17 @@ public final class ShapedLink {
 
     /** Blocks the control connections of {@code host} as the loss of one packet does, for {@code duration}. */
     public void stallControlLane(String host, String destination, Duration duration) {
-        Deque<Transfer> connection = selectConnection(host, destination, Lane.CONTROL);
+        stallConnection(host, selectConnection(host, destination, Lane.CONTROL), duration);
+    }
+
+    /** Blocks every connection of the live lane likewise. */
+    public void stallLiveLane(String host, String destination, Duration duration) {
+        for (int i = 0; i < STRIPE_COUNT; i++) {
+            stallConnection(host, selectConnection(host, destination, Lane.LIVE), duration);
+        }
+    }
+
+    private void stallConnection(String host, Deque<Transfer> connection, Duration duration) {
         Transfer transfer = new Transfer(connection, () -> {}, 1);
         connection.add(transfer);
         simulation.schedule(duration.toNanos(), () -> enqueuePacket(new Packet(host, transfer, 1)));

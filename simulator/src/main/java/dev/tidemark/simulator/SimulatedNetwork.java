@@ -127,6 +127,10 @@ public final class SimulatedNetwork {
         receiveQueues.put(node, new InterfaceQueue(delay, megabitsPerSecond));
     }
 
+    public void limitSendRate(String node, double megabitsPerSecond) {
+        sendQueues.put(node, new InterfaceQueue(Duration.ZERO, megabitsPerSecond));
+    }
+
     public void restoreInterface(String node) {
         sendQueues.remove(node);
         receiveQueues.remove(node);

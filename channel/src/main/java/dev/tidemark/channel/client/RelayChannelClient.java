@@ -10,6 +10,7 @@ import dev.tidemark.channel.stream.StreamMessages.EndReason;
 import dev.tidemark.channel.stream.StreamMessages.StartPointRequest;
 import dev.tidemark.channel.stream.Subscriber;
 import dev.tidemark.channel.stream.Subscriber.Source;
+import dev.tidemark.channel.stream.SuspectedSource;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Batch;
@@ -50,6 +51,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private final long totalWindowBytes;
     private final List<ShardSubscription> subscriptions = new ArrayList<>();
     private final ProgressTracker progress;
+    private final SuspectedSource suspectedRelay;
     private final List<EventLoop.Timer> timers;
     private List<Source> liveRelays = List.of();
     private RelayAssignment assignment;
@@ -58,11 +60,19 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     /** When a frame or a heartbeat last arrived on any stream, or no subscription had a stream. */
     private long streamActivityNanos;
 
+    private long updateNanos;
+
+    /** When the event loop started, or last ran again after a pause. */
+    private long resumeNanos;
+
     private RelayChannelClient(RoleContext context) {
+        updateNanos = context.loop().getNanoTime();
+        resumeNanos = updateNanos;
         this.context = context;
         totalWindowBytes = context.getHeapBudget().getBytes(Pool.RECEIVED_BATCHES);
         this.progress =
                 new ProgressTracker(context.loop(), relay -> relay.status().getServedSeqNo());
+        suspectedRelay = new SuspectedSource(context.loop());
         subscriber = new Subscriber(context);
         streamActivityNanos = context.loop().getNanoTime();
         assignment = RelayAssignment.assignRelays(context.getTopology(), context.node(), List.of());
@@ -115,7 +125,14 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         subscriber.close();
     }
 
+    private boolean wasPaused() {
+        return context.loop().getNanoTime() - updateNanos
+                > context.loop().scaleTimeout(LivenessTimeouts.SOURCE_TIMEOUT.toNanos());
+    }
+
     private void updateSubscriptions() {
+        resumeNanos = wasPaused() ? context.loop().getNanoTime() : resumeNanos;
+        updateNanos = context.loop().getNanoTime();
         liveRelays = omitDivergedLeaves(subscriber.listLiveSources(listRelays(), Role.RELAY));
         List<String> wanRelays = liveRelays.stream()
                 .filter(relay -> relay.status().upstream().pullsWanCopy())
@@ -233,6 +250,13 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         @Override
         public void onArrival(InboundStream source, long sentNanos, long payloadBytes) {
             streamActivityNanos = context.loop().getNanoTime();
+            long delayNanos = source.getQueueDelayNanos();
+            // A message that has waited for this process says nothing about the relay.
+            if (delayNanos > context.loop().scaleTimeout(LivenessTimeouts.MAX_STREAM_LAG.toNanos())
+                    && delayNanos < updateNanos - resumeNanos
+                    && !wasPaused()) {
+                suspectedRelay.reportSlowStream(source.getSource());
+            }
         }
 
         boolean hasOpenStream() {
@@ -246,7 +270,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
                             && progress.isCurrent(relay.status().getServedSeqNo()))
                     .toList();
             List<Source> candidates = !current.isEmpty()
-                    ? current
+                    ? omitSuspectedRelay(current)
                     : compatible.stream()
                             .filter(relay -> relay.status().continuesAfter(seqNo))
                             .toList();
@@ -268,6 +292,13 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
                             : context.loop().scaleTimeout(LivenessTimeouts.SHARD_GAP_DELAY.toNanos()))) {
                 longest.ifPresent(relay -> restartAfterGap(relay.address()));
             }
+        }
+
+        private List<Source> omitSuspectedRelay(List<Source> relays) {
+            List<Source> others = relays.stream()
+                    .filter(relay -> !suspectedRelay.isSuspected(relay.address()))
+                    .toList();
+            return others.isEmpty() ? relays : others;
         }
 
         private List<Source> listCompatibleRelays() {

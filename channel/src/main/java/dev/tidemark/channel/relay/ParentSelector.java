@@ -2,6 +2,7 @@ package dev.tidemark.channel.relay;
 
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.channel.readpoint.RelayObserver;
+import dev.tidemark.channel.stream.PeerMonitor;
 import dev.tidemark.channel.stream.ProgressTracker;
 import dev.tidemark.channel.stream.Subscriber;
 import dev.tidemark.channel.stream.Subscriber.Source;
@@ -50,6 +51,7 @@ final class ParentSelector {
     private final SegmentLog log;
     private final Subscriber subscriber;
     private final EpochGuard epochGuard;
+    private final SlowPeerDetector slowPeerDetector;
     private final String self;
     private final boolean prefersFollowers;
 
@@ -62,6 +64,9 @@ final class ParentSelector {
 
     private List<Source> peers = List.of();
     private List<Source> currentPeers = List.of();
+
+    /** The voting relays that a majority reports as slow, which may include this one. */
+    private List<String> slowRelays = List.of();
 
     /** The sources outside the region's relays: the log nodes, then the WAN relays of other regions. */
     private List<Source> upstreams = List.of();
@@ -77,7 +82,13 @@ final class ParentSelector {
     /** When this relay last had what the log nodes had, or changed its parent. */
     private long parentCurrentNanos;
 
-    ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber, RelayObserver observer) {
+    ParentSelector(
+            RoleContext context,
+            SegmentLog log,
+            Subscriber subscriber,
+            RelayObserver observer,
+            SlowPeerDetector slowPeerDetector) {
+        this.slowPeerDetector = slowPeerDetector;
         this.epochGuard = new EpochGuard(context, log, subscriber, observer);
         this.context = context;
         this.log = log;
@@ -129,6 +140,7 @@ final class ParentSelector {
     void pollSources() {
         subscriber.pollSources(listPeerNodes(), Role.RELAY, log.getHeadSeqNo());
         if (isVoting()) {
+            slowPeerDetector.comparePeers(subscriber.listKnownSources(listPeerNodes(), Role.RELAY));
             List<String> logNodes = context.getTopology().listLogNodes();
             subscriber.pollSources(logNodes, Role.LOG, log.getHeadSeqNo());
             // The other log nodes can commit without a minority, which only another region's progress then shows.
@@ -217,7 +229,11 @@ final class ParentSelector {
         // On a congested link, the statuses that one relay receives can be much older than those of another.
         boolean sourcesLag = !reachableProgress.isCurrent(getUpstreamSeqNo())
                 && !receivesBacklog(LivenessTimeouts.STREAMING_SOURCE_TIMEOUT);
-        if (upstreams.isEmpty() || !logWritable || !peerProgress.isCurrent(log.getHeadSeqNo()) || sourcesLag) {
+        if (upstreams.isEmpty()
+                || !logWritable
+                || !peerProgress.isCurrent(log.getHeadSeqNo())
+                || sourcesLag
+                || slowRelays.contains(self)) {
             access = Access.NONE;
         } else {
             access = upstreams.getFirst().address().role() == Role.LOG ? Access.DIRECT : Access.THROUGH_REGION;
@@ -283,7 +299,14 @@ final class ParentSelector {
         long nowNanos = context.loop().getNanoTime();
         historyMismatch = false;
         peers = listCompatibleSources(listPeerNodes(), Role.RELAY);
-        currentPeers = peerProgress.selectCurrent(peers, log.getHeadSeqNo(), nowNanos);
+        slowRelays = PeerMonitor.findSlowNodes(
+                peers,
+                isVoting() ? slowPeerDetector.listSlowPeers() : List.of(),
+                listVotingRelays().size());
+        List<Source> fastPeers = peers.stream()
+                .filter(peer -> !slowRelays.contains(peer.address().node()))
+                .toList();
+        currentPeers = peerProgress.selectCurrent(fastPeers, log.getHeadSeqNo(), nowNanos);
         if (!isVoting()) {
             upstreams = List.of();
             return;
@@ -294,10 +317,13 @@ final class ParentSelector {
         Predicate<Source> sendsBacklog = source -> source.address().equals(parent)
                 && (source.getProgressSeqNo() > log.getHeadSeqNo() || subscriber.isLinkCongested(source.address()));
         boolean parentLate = isLocalParentLate(parent);
+        List<String> slowLogNodes = PeerMonitor.findSlowNodes(
+                logNodes, List.of(), context.getTopology().listLogNodes().size());
         Stream<Source> direct = logNodes.stream()
                 .filter(sendsBacklog.or(currentLogNodes::contains))
                 .sorted(Comparator.comparing((Source source) ->
-                                parentLate && source.address().equals(parent))
+                                slowLogNodes.contains(source.address().node()))
+                        .thenComparing(source -> parentLate && source.address().equals(parent))
                         .thenComparing(source -> !(busy ? source.address().equals(parent) : sendsBacklog.test(source)))
                         .thenComparing(source -> source.status().upstream().reachesLeader() == prefersFollowers)
                         .thenComparing(preferParent(parent)));

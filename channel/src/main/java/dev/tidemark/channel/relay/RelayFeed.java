@@ -49,6 +49,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     private final Consumer<Catalog> catalogListener;
     private final Publisher publisher;
     private final Subscriber subscriber;
+    private final SlowPeerDetector slowPeerDetector;
     private final ParentSelector selector;
     private final HoleRepair repair;
     private final BackfillForwarder forwarder;
@@ -73,7 +74,8 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         gaplessNanos = context.loop().getNanoTime();
         publisher = new Publisher(context, log, () -> upstream);
         subscriber = new Subscriber(context);
-        selector = new ParentSelector(context, log, subscriber, observer);
+        slowPeerDetector = new SlowPeerDetector(context, log);
+        selector = new ParentSelector(context, log, subscriber, observer, slowPeerDetector);
         repair = new HoleRepair(log, subscriber);
         forwarder = new BackfillForwarder(context, this);
         ProxiedBackfillRequest.registerHandler(context);
@@ -139,6 +141,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
             liveWanBytes += payloadBytes;
         }
         if (stream.equals(active)) {
+            slowPeerDetector.addReceivedBytes(payloadBytes);
             forwarder.recordLiveArrival(stream.getSource(), sentNanos, payloadBytes);
         }
     }
@@ -222,7 +225,9 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                         || isEmptyAndLocal(selection))) {
             restartAfterGap(selection.source().address());
         }
-        upstream = describeUpstream(selection);
+        slowPeerDetector.checkStream(
+                findParent().filter(source -> isPeer(source.address())).orElse(null), selector.listSources());
+        upstream = describeUpstream(selection).withSlowPeers(slowPeerDetector.listSlowPeers());
         repair.startRepair(upstream.pullsWanCopy() ? selector.listSources() : listLocalSources());
     }
 

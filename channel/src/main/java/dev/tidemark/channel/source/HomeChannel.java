@@ -6,6 +6,7 @@ import dev.tidemark.channel.backfill.PacedBackfillRequest;
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.channel.log.StartPoint;
 import dev.tidemark.channel.stream.HoleRepair;
+import dev.tidemark.channel.stream.PeerMonitor;
 import dev.tidemark.channel.stream.Publisher;
 import dev.tidemark.channel.stream.Subscriber;
 import dev.tidemark.channel.stream.Upstream;
@@ -15,6 +16,7 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.FileDisk;
+import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,7 +38,8 @@ public final class HomeChannel implements AutoCloseable {
     private final Publisher publisher;
     private final Subscriber subscriber;
     private final HoleRepair repair;
-    private final EventLoop.Timer repairTimer;
+    private final PeerMonitor peerMonitor;
+    private final List<EventLoop.Timer> timers;
     private final Runnable onClose;
     private final History recoveredHistory;
     private final long recoveredSeqNo;
@@ -57,11 +60,15 @@ public final class HomeChannel implements AutoCloseable {
         headSeqNo = log.getHeadSeqNo();
         recoveredSeqNo = headSeqNo;
         recoveredHistory = log.getHistory();
-        publisher = new Publisher(context, log, () -> Upstream.ofLogNode(leader));
+        peerMonitor = new PeerMonitor(context.loop());
+        publisher = new Publisher(
+                context, log, () -> Upstream.ofLogNode(leader).withSlowPeers(peerMonitor.listSlowPeers()));
         subscriber = new Subscriber(context);
         repair = new HoleRepair(log, subscriber);
         PacedBackfillRequest.registerSource(context);
-        repairTimer = context.loop().schedulePeriodically(REPAIR_INTERVAL, this::repairHoles);
+        timers = List.of(
+                context.loop().schedulePeriodically(LivenessTimeouts.POLL_INTERVAL, this::pollPeers),
+                context.loop().schedulePeriodically(REPAIR_INTERVAL, this::repairHoles));
     }
 
     /** Recovers the log from {@code directory} and starts serving it. Blocks. */
@@ -132,7 +139,7 @@ public final class HomeChannel implements AutoCloseable {
 
     @Override
     public void close() {
-        repairTimer.cancel();
+        timers.forEach(EventLoop.Timer::cancel);
         subscriber.close();
         publisher.close();
         log.close();
@@ -146,13 +153,21 @@ public final class HomeChannel implements AutoCloseable {
         }
     }
 
+    private void pollPeers() {
+        List<String> peers = listPeerNodes();
+        peerMonitor.comparePeers(subscriber.listKnownSources(peers, Role.LOG), log.getHeadSeqNo());
+        subscriber.pollSources(peers, Role.LOG, 0);
+    }
+
+    private List<String> listPeerNodes() {
+        return context.getTopology().listLogNodes().stream()
+                .filter(node -> !node.equals(context.node().name()))
+                .toList();
+    }
+
     private void repairHoles() {
         if (log.listRanges().size() > 1) {
-            List<String> peers = context.getTopology().listLogNodes().stream()
-                    .filter(node -> !node.equals(context.node().name()))
-                    .toList();
-            subscriber.pollSources(peers, Role.LOG, 0);
-            repair.startRepair(subscriber.listLiveSources(peers, Role.LOG));
+            repair.startRepair(subscriber.listLiveSources(listPeerNodes(), Role.LOG));
         }
     }
 

@@ -55,6 +55,7 @@ public final class InboundStream {
     private long lastReceivedNanos;
     private long congestionEndNanos;
     private long lastFrameNanos;
+    private long queueDelayNanos;
     private boolean established;
     private boolean closed;
 
@@ -78,6 +79,11 @@ public final class InboundStream {
     /** Returns the history of the delivered records. */
     public History getHistory() {
         return history;
+    }
+
+    /** Returns how much longer the last message took than the fastest recent one. */
+    public long getQueueDelayNanos() {
+        return queueDelayNanos;
     }
 
     public boolean isClosed() {
@@ -163,8 +169,8 @@ public final class InboundStream {
         established = true;
         lastReceivedNanos = context.loop().getNanoTime();
         long delayNanos = lastReceivedNanos - sentNanos;
-        if (delayNanos - baseDelay.addSample(delayNanos, lastReceivedNanos)
-                > context.loop().scaleTimeout(MAX_DELAY_NANOS)) {
+        queueDelayNanos = delayNanos - baseDelay.addSample(delayNanos, lastReceivedNanos);
+        if (queueDelayNanos > context.loop().scaleTimeout(MAX_DELAY_NANOS)) {
             congestionEndNanos = lastReceivedNanos + LivenessTimeouts.STREAM_TIMEOUT.toNanos();
         }
         sink.onArrival(this, sentNanos, payloadBytes);

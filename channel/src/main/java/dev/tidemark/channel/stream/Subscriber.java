@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One role's subscriptions, and what it knows about the sources that it polls. Confined to the event loop. */
@@ -147,6 +148,13 @@ public final class Subscriber implements AutoCloseable {
                 || source.getRoundTripNanos() - updateMinimumRoundTrip(address, source.getRoundTripNanos())
                         < intervalNanos
                 || nowNanos - pollNanos.getOrDefault(address, startNanos) >= intervalNanos;
+    }
+
+    /** Returns those of {@code nodes} that have ever answered, in the same order. */
+    public List<Source> listKnownSources(List<String> nodes, Role role) {
+        return nodes.stream()
+                .flatMap(node -> Stream.ofNullable(sources.get(new Address(node, role))))
+                .toList();
     }
 
     /** Returns those of {@code nodes} that have answered recently, in the same order. */

@@ -1,6 +1,7 @@
 package dev.tidemark.channel.stream;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * How a source gets its records.
@@ -13,6 +14,7 @@ import java.util.List;
  * @param roundTripNanos the sum of the round trips along {@code path}
  * @param reachableSeqNo the highest position of the sources from which a relay could pull that copy, or 0
  * @param registerEmpty always true, so that a relay of release 0.3.0 does not assume that the source's disk is current
+ * @param slowPeers the members of the source's group that it finds slow, as in {@link PeerMonitor}; release 0.3.0 omits it
  */
 public record Upstream(
         boolean connected,
@@ -22,7 +24,8 @@ public record Upstream(
         List<String> path,
         long roundTripNanos,
         long reachableSeqNo,
-        boolean registerEmpty) {
+        boolean registerEmpty,
+        List<String> slowPeers) {
     public static final Upstream NONE = new Upstream(false, false, false, Access.NONE, List.of(), 0, 0);
 
     /** From best to worst. */
@@ -31,9 +34,13 @@ public record Upstream(
         THROUGH_REGION,
         /**
          * The relay reaches no source outside its region's relays or cannot write its log, or it or its sources are behind
-         * its peers or theirs.
+         * its peers or theirs, or its peers report it as slow.
          */
         NONE
+    }
+
+    public Upstream {
+        slowPeers = Objects.requireNonNullElse(slowPeers, List.of());
     }
 
     public Upstream(
@@ -44,7 +51,20 @@ public record Upstream(
             List<String> path,
             long roundTripNanos,
             long reachableSeqNo) {
-        this(connected, reachesLeader, pullsWanCopy, access, path, roundTripNanos, reachableSeqNo, true);
+        this(connected, reachesLeader, pullsWanCopy, access, path, roundTripNanos, reachableSeqNo, true, List.of());
+    }
+
+    public Upstream withSlowPeers(List<String> peers) {
+        return new Upstream(
+                connected,
+                reachesLeader,
+                pullsWanCopy,
+                access,
+                path,
+                roundTripNanos,
+                reachableSeqNo,
+                registerEmpty,
+                peers);
     }
 
     public static Upstream ofLogNode(boolean leader) {

@@ -9,6 +9,7 @@ import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.simulator.ShapedLink;
 import dev.tidemark.simulator.SimulatedNetwork.MessageFaults;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,7 +82,7 @@ class SlowLinkTest {
         assertThat(channel.getLink("eu-2").parentNode()).isEqualTo("home-1");
     }
 
-    /** The pause represents TCP's retransmission timeouts after the burst. */
+    /** The stall represents TCP's retransmission timeouts after the burst. */
     @Test
     void keepsACongestedParentThatIsBrieflySilent() {
         moveWanCopyToSecondRelay();
@@ -89,9 +90,11 @@ class SlowLinkTest {
                 () -> assertThat(channel.getLink("eu-2").parentNode()).isEqualTo("home-1"));
         channel.commitBatch(channel.getHistory().addDocuments(6, 50_000, true));
         channel.runWrites(Duration.ofMillis(600));
-        channel.network.getProcess("home-1").pause();
+        link.stallLiveLane("home-1", "eu-2", Duration.ofMillis(900));
+        for (String relay : List.of("eu-1", "eu-2", "eu-3")) {
+            link.stallControlLane("home-1", relay, Duration.ofMillis(900));
+        }
         channel.runWrites(Duration.ofMillis(900));
-        channel.network.getProcess("home-1").resume();
         channel.waitUntil(() -> channel.isCurrent("eu-2"), Duration.ofSeconds(1));
     }
 

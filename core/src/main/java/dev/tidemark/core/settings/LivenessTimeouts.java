@@ -38,6 +38,18 @@ public final class LivenessTimeouts {
     /** The stream to a voting peer is congested while a frame has been in flight for this long. */
     public static final Duration MAX_PEER_STREAM_DELAY = multiplyPollInterval(1.5);
 
+    /** A node reports a peer as slow once another has answered a query that is this much newer, which takes two polls. */
+    public static final Duration MAX_PEER_STATUS_DELAY = multiplyPollInterval(1.5);
+
+    /** It keeps reporting that peer for this long after the peer was last late or lagging. */
+    public static final Duration SLOW_PEER_EXPIRY = multiplyPollInterval(20);
+
+    /** A subscriber suspects its source once the stream is this far behind. A lost packet costs less. */
+    public static final Duration MAX_STREAM_LAG = multiplyPollInterval(8);
+
+    /** It then prefers other sources for this long, and suspects none of them. */
+    public static final Duration SUSPECTED_SOURCE_EXPIRY = multiplyPollInterval(300);
+
     /** A relay polls the other regions once no majority of the log nodes has sent a status for this long. */
     public static final Duration INDIRECT_POLL_DELAY = multiplyPollInterval(2.5);
 
