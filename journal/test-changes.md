@@ -592,3 +592,23 @@ An independent model read the changed lines of every existing test, checker, mod
 | The others | As strict. They follow new signatures, or gain cases. |
 
 Two new tests changed after a failing seed. `LostTickTest` waits 8 s before its restore, so it omits a restore while a replica reopens the point. `FeedReplayTest`, which the reader did not read, excludes more replays.
+
+## Changes since `493a21d7`
+
+An independent model read the replaced and deleted lines of existing tests, checkers and models through `b0190f28`, and ran none of them. No script changed, and no limit or timeout was eased.
+
+| change | verdict |
+| --- | --- |
+| The simulation's `Workload`, after seed 943 failed | **Less strict.** After its first re-seed it releases every write hold within a second, until the run ends. One release per re-seed is justified. A hold that returns after its release, or has no cause, no longer fails such a run. |
+| `SlowLinkTest.keepsACongestedParentThatIsBrieflySilent` | **Its fault changed, and that is justified.** The same assertions hold for a stall of the WAN connections, which the pause stood for. It no longer checks that a parent is kept through a pause of 900 ms. |
+| `FaultKind.SLOW_NODE`, which replaces `SLOW_DISK` | It adds a slow CPU and a slow network. **A slow disk is drawn a third as often,** and fixed seeds that drew one now have other faults. |
+| `point_advance.pml` | As strict in the earlier states. Its final assertion is relaxed only under the new `has_lost_shard`, which also gains a safety assertion and a variant that must violate it. |
+| `ReplicatedLogTest.abandonsAtOnceATermThatItsStalledStateCannotStart` | As strict. The real monitor must abandon the term within 2 s, which is before the stall of commits would end it. |
+| `BackupIT`, `LostHistoryGuardTest` | As strict. They release the new hold before they write, and `BackupIT` first asserts its 429. |
+| `CandidateSelectorTest`, `FlowControlTest` | As strict. They name `OPENING` where it was inferred. |
+| `WireSchemaTest` | As strict. It follows `@JsonValue`, against an unchanged `wire-schema.txt`. |
+| The benchmark's `ResourceSampler` | It now counts from a `wan_bytes` of 0. Against 0.3.0, a change of leader can therefore count bytes twice. |
+| `StoredClusterIT`, `RecoveryScenarioTest`, `RefreshWaitTest`, `WriteClassifierTest` | Stricter. They keep their cases, and gain cases or assertions. |
+| The others | As strict. They follow new names, packages and signatures. |
+
+By its author's account, the new `LowPriorityTest` allows 5 s for a recovery instead of 3, after a failure with a new controller.
