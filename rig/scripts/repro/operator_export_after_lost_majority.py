@@ -18,6 +18,7 @@ from operator_support import (
     log_step,
     read_sources,
     refresh_region,
+    resume_writes,
     run_export,
     run_load,
     run_parallel,
@@ -79,6 +80,7 @@ def reproduce() -> list[str]:
         wait_for_leader(home_url)
         if not wait_for_mismatch(home_url, "us-west"):
             raise RuntimeError("us-west reports no history mismatch")
+        resume_writes(home_url)
         new_sources = create_sources("recovered", 20, "saved by the recovered home")
         write_bulk(home_url, "later", new_sources)
         expected_sources["later"] |= new_sources

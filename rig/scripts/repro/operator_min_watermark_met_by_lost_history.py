@@ -17,6 +17,7 @@ from operator_support import (
     kill_nodes,
     refresh_region,
     restore_home,
+    resume_writes,
     run_reseed,
     start_nodes,
     wait_for_leader,
@@ -46,6 +47,7 @@ def reproduce() -> list[str]:
         if "--ahead-of-clock" in sys.argv or "--restore" in sys.argv:
             restart_home(cluster, LOG_NODES)
             create_index(url, "listings")
+            resume_writes(url)
             write_bulk(url, "listings", {"second": {"price": 1}})
             wait_for_mismatch(url, "us-west")
             run_reseed(url)
@@ -60,6 +62,7 @@ def reproduce() -> list[str]:
         restart_home(cluster, [] if IS_CONTROL else LOG_NODES)
         if not IS_CONTROL:
             create_index(url, "listings")
+        resume_writes(url)
         write = send_request("PUT", f"{url}/listings/_doc/new", {"price": 1})
         value = write.headers["x-tidemark-min-watermark"] if "--epoch" in sys.argv else write.body["_seq_no"]
         status = send_request("GET", f"{region_url}/listings/_doc/new?min_watermark={value}").status

@@ -28,6 +28,7 @@ from operator_support import (
     log_step,
     restore_home,
     restore_node,
+    resume_writes,
     run_parallel,
     run_reseed,
     start_nodes,
@@ -89,6 +90,7 @@ def reproduce() -> list[str]:
         start_nodes(cluster, LOG_NODES)
         wait_for_leader(url)
         if wait_for_mismatch(url, "us-east", 20):
+            resume_writes(url)
             run_reseed(url)
         wait_for_green(url)
         time.sleep(10)

@@ -184,6 +184,10 @@ def run_reseed(url: str, check: bool = True, timeout: float = 300) -> subprocess
     return result
 
 
+def resume_writes(url: str) -> None:
+    log_step("resume-writes: " + describe_result(run_cli("resume-writes", "--url", url, "--skip-exports")))
+
+
 def run_load(url: str, index: str, input_file: Path) -> subprocess.CompletedProcess:
     result = run_cli("load", "--url", url, "--index", index, input_file, check=False)
     log_step(f"load {index}: {describe_result(result)}")

@@ -447,7 +447,10 @@ class BackupIT {
                         .toString()
                         .contains("history of home conflicts"));
         assertThat(readView(region, index)).isEqualTo(lost);
-        assertThat(Files.readString(processes.getLogFile(region + "-1"))).contains("history of home differs");
+        // Each relay probes home by itself, so another one may have reported the mismatch.
+        waitFor("the mismatch in the log of " + region + "-1")
+                .until(() ->
+                        Files.readString(processes.getLogFile(region + "-1")).contains("history of home differs"));
     }
 
     private static void checkRefusedFreshness(String index) throws IOException {

@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
+import dev.tidemark.protocol.home.WriteResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -62,17 +63,25 @@ final class LostWriteDetector {
     }
 
     /** Runs the requests in their order, each once it is decided whether a hold applies to it. */
-    <R> CompletableFuture<R> admitRequest(Supplier<CompletableFuture<R>> request) {
-        if (!detecting) {
+    CompletableFuture<WriteResponse> admitRequest(Supplier<CompletableFuture<WriteResponse>> request) {
+        if (!detecting && waitingRequests.isEmpty()) {
             return request.get();
         }
         CompletableFuture<@Nullable Void> admitted = new CompletableFuture<>();
-        CompletableFuture<R> response = admitted.thenCompose(_ -> request.get());
+        CompletableFuture<WriteResponse> response = admitted.thenCompose(_ -> request.get());
+        var _ = response.thenAccept(completed -> term.loop().execute(() -> observeResponse(completed)));
         waitingRequests.addLast(admitted);
         if (waitingRequests.size() == 1) {
             pollRegions();
         }
         return response;
+    }
+
+    private void observeResponse(WriteResponse response) {
+        if (proposer.getCatalog().writeHold() == null
+                && response.results().stream().anyMatch(result -> result.error() == null)) {
+            detecting = false;
+        }
     }
 
     private void pollRegions() {
@@ -81,7 +90,6 @@ final class LostWriteDetector {
             return;
         }
         maybeBeginHold();
-        detecting = proposer.getCatalog().writeHold() != null;
         while (!waitingRequests.isEmpty()) {
             if (proposer.isStopped()) {
                 waitingRequests.removeFirst().completeExceptionally(Proposer.createNotLeaderFailure(""));

@@ -148,7 +148,7 @@ public final class Sequencer {
         return request.getResponse();
     }
 
-    /** A hold never begins after a request of the term has passed, so a request that passes on arrival needs no further check. */
+    /** Runs only on arrival: a hold does not apply to the requests that are in flight when it begins. */
     private void checkWriteHold(WriteRequest request) {
         if (proposer.getCatalog().writeHold() != null
                 && !request.operations().stream().allMatch(WriteOperation::restoresLostWrite)) {

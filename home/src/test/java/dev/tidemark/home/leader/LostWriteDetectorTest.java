@@ -79,6 +79,16 @@ class LostWriteDetectorTest {
         assertSaved(sendWrite());
     }
 
+    @Test
+    void beginsAHoldAfterAWriteThatFailed() {
+        WriteOperation operation =
+                new WriteOperation(WriteOperation.Type.INDEX, "missing", "sold", SimulatedHome.encodeJson("{}"), null);
+        assertThat(home.write(operation).getFirst().error()).isNotNull();
+        sendReport("eu", 500, true);
+
+        assertRefused(sendWrite());
+    }
+
     private void startAfterRollback() {
         home.simulation.runFor(Duration.ofSeconds(1));
         AppliedState saved = home.getApplied();
