@@ -595,7 +595,6 @@ Two new tests changed after a failing seed. `LostTickTest` waits 8 s before its 
 
 ## Changes since `493a21d7`
 
-<<<<<<< ours
 An independent model read the replaced and deleted lines of existing tests, checkers and models through `b0190f28`, and ran none of them. No script changed, and no limit or timeout was eased.
 
 | change | verdict |
@@ -613,7 +612,7 @@ An independent model read the replaced and deleted lines of existing tests, chec
 | The others | As strict. They follow new names, packages and signatures. |
 
 By its author's account, the new `LowPriorityTest` allows 5 s for a recovery instead of 3, after a failure with a new controller.
-=======
+
 An independent model read the changed lines of the existing Java tests and of the simulation's faults through `7edd6ad3`. It found no limit or timeout eased.
 
 | change | verdict |
@@ -629,4 +628,3 @@ The reader itself made two changes, which have had no second reader:
 
 - `BackupIT.checkMismatch` waits for the first relay's log line. The test was wrong: each relay probes home on its own timer, and any of them satisfies the earlier waits.
 - Four scripts that write after lost log disks run `resume-writes` first.
->>>>>>> theirs

@@ -101,16 +101,22 @@ final class Workload {
         RegionStatus status = new RegionStatus(
                 cluster.listRegions().getLast(), "restored", Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
         callHome(new RegionReport(status)).thenRun(() -> callHome(new ReseedRequest()));
-        scheduleWriteHoldRelease();
+        scheduleWriteHoldRelease(0);
     }
 
-    /** That report can begin a write hold, also after a delay. No write is lost, so the operator declines the exports. */
-    private void scheduleWriteHoldRelease() {
+    /**
+     * That report can begin one write hold, also after a delay. No write is lost, so the operator declines the exports. {@code
+     * knownLossSeqNo} identifies that hold once it has begun; no later one is released.
+     */
+    private void scheduleWriteHoldRelease(long knownLossSeqNo) {
         cluster.getSimulation().schedule(Duration.ofSeconds(1).toNanos(), () -> {
-            if (cluster.getCatalog().writeHold() != null) {
+            var catalog = cluster.getCatalog();
+            if (catalog.writeHold() != null && (knownLossSeqNo == 0 || knownLossSeqNo == catalog.knownLossSeqNo())) {
                 callHome(new ReleaseWriteHoldRequest());
+                scheduleWriteHoldRelease(catalog.knownLossSeqNo());
+            } else if (knownLossSeqNo == 0) {
+                scheduleWriteHoldRelease(0);
             }
-            scheduleWriteHoldRelease();
         });
     }
 
