@@ -22,6 +22,8 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [external-versions](external-versions.md) | The last external version as a second number; replayed feeds |
 | [index-condition](index-condition.md) | Writes that follow from a search |
 | [deleted-indexes](deleted-indexes.md) | Restorable deletion of an index |
+| [slow-leader](slow-leader.md) | When a slow leader transfers its leadership |
+| [admission-classes](admission-classes.md) | How a batch job yields to other writes and to searches |
 | [write-hold](write-hold.md) | Holding writes after a restore |
 | [cluster-version](cluster-version.md) | One committed version, and how earlier builds are refused |
 
@@ -29,6 +31,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | --- | --- |
 | [transport](transport.md) | Framing, lanes and heartbeats; the WAN emulator |
 | [channel](channel.md) | The segment log, subscriptions and the relay tree |
+| [standby-parent](standby-parent.md) | Leaving a source that its peers report as slow |
 | [bulk-pacing](bulk-pacing.md) | Sharing a link between backfills and the live stream |
 | [read-point](read-point.md) | A watermark that never decreases, without a leader |
 | [placement](placement.md) | Which node holds which replica |
@@ -36,6 +39,9 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 
 | index nodes | topic |
 | --- | --- |
+| [shard-storage](shard-storage.md) | The design of a shard with attribute updates and access paths |
+| [ordered-copies](ordered-copies.md) | Copies of packed rows that stay exact under 115,000 updates a second |
+| [mapped-postings](mapped-postings.md) | A postings format that is searched from its files |
 | [shard-apply](shard-apply.md) | A reader at each tick, and commits from readers |
 | [memory-segment](memory-segment.md) | Searching recent documents from memory |
 | [write-cost](write-cost.md) | The CPU time of a write on a replica |
@@ -97,6 +103,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [mixed-versions](mixed-versions.md) | Testing a rolling upgrade |
 | [test-changes](test-changes.md) | Each changed fault test, and whether it is as strict |
 | [design-review](design-review.md) | Independent readings of the code |
+| [declared-states](declared-states.md) | Explicit phases and listed transitions |
 | [modules](modules.md) | Separating mappings, queries and messages from the roles |
 | [ci](ci.md) | Running every test on one machine |
 | [small-machines](small-machines.md) | Five regions on two cores |

@@ -628,3 +628,5 @@ The reader itself made two changes, which have had no second reader:
 
 - `BackupIT.checkMismatch` waits for the first relay's log line. The test was wrong: each relay probes home on its own timer, and any of them satisfies the earlier waits.
 - Four scripts that write after lost log disks run `resume-writes` first.
+
+The simulated operator now releases one write hold for each re-seed (`b6b03823`). That change, and those to tests and scripts in `d5c60842`, have had no second reading.

@@ -340,6 +340,11 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [297](297-old-relay-disk-vouches-for-rollback.md) | fixed | wrong | A lagging relay and one on an old disk follow a rolled-back home. | RestoredHomeTest |
 | [298](298-emptied-nodes-start-new-history.md) | fixed | wrong | Emptied log nodes with an outdated `cluster.yaml` start a new history. | `operator_emptied_nodes_with_outdated_config --paused` |
 | [299](299-write-after-lost-disks-revives-document.md) | fixed | wrong | After emptied or rolled-back log disks, a write before `load` revives a deleted document. | LostWriteDetectorTest |
+| [300](300-slow-leader-stays-leader.md) | fixed | promise | A slow leader stays leader. | LeadershipPolicyTest, NodeFailureIT |
+| [301](301-batch-job-delays-sales.md) | fixed | promise | A batch job delays deletes by seconds and starves searches. | none |
+| [302](302-wan-bytes-jump.md) | fixed | promise | `wan_bytes` jumps after a change of leader. | RegionMonitorTest |
+| [303](303-slow-source-keeps-its-subscribers.md) | fixed | promise | One slow log node or relay lets a region's lag grow without bound. | SlowNodeTest |
+| [304](304-log-node-that-sends-slowly.md) | open | promise | A log node that only sends slowly keeps its WAN streams. | SlowNodeTest |
 | [329](329-floor-from-another-history.md) | fixed | wrong | A relay takes its floor from a rolled-back home, and the watermark falls. | HomeFloorTest |
 | [330](330-late-clock-gives-no-rollback-mark.md) | fixed | wrong | A rollback gets no mark if the clock is behind the last term. | HomeRoleTest |
 | [331](331-lost-point-published-after-entry.md) | fixed | wrong | Two relays serve the lost history after the third has left it; after a disk loss, the region changes its history. | HomeFloorTest |
@@ -351,6 +356,11 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [370](370-epoch-met-without-write.md) | fixed | wrong | A `min_watermark` with an epoch is met by a history that has lost its write. | FreshnessDemandTest |
 | [371](371-drain-of-live-relay-ends-wait.md) | fixed | wrong | After a rollback of home, the drain of a live relay ends the wait for a dead one. | HomeFloorTest |
 | [372](372-health-omits-bootstrap.md) | fixed | usability | Before the bootstrap, health points to an upgrade. | GatewayRoleTest |
+| [373](373-point-passes-cutover-after-deletion.md) | fixed | stall | For an index with a lost shard, the read point passes another index's cutover to a lost shard, and both answer 503. | RecoveryScenarioTest |
+| [400](400-failed-write-ends-loss-detection.md) | fixed | wrong | A failed write ends the detection of lost writes, so no hold begins. | LostWriteDetectorTest |
+| [401](401-hold-returns-after-resume-writes.md) | open | stall | After `resume-writes` and before the re-seed, a power loss of home begins a new write hold. | none |
+| [406](406-refresh-succeeds-for-lost-write.md) | fixed | wrong | `refresh` succeeds for a write that a restore has lost. | RefreshWaitTest |
+| [410](410-new-paced-feed-is-throttled.md) | open | stall | A paced feed in large bulks that starts just before searches queue waits 10 s and gets 429. Seen once. | none |
 
 ## Limits for which no fix is known
 
@@ -374,6 +384,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 [test-changes](../test-changes.md) has the history of each.
 
+- The simulation draws a slow disk a third as often since it also slows CPUs and networks. `BatchJobSimulationTest` passes at 500 to 510 ms against a limit of 510.
 - `five_region_campaign.py` waits for green between a region's faults, so none hits a log node's recovery; the script of 67 does. Only its audit judges lag.
 - `CutoverChecker` also excuses a late shard; a fixed scenario covers that. `AuditIT` has lower limits on four cores or fewer. `SharedLinkTest` has a ramp of 16 s, and `CpuSchedulerTest` no useful lower bound on a rebuild's share.
 - Three cases of `FlowControlTest` allow writers to wait longer since the fix of 84. The largest searches of `read_point` with moves no longer finish since the fix of 6.
@@ -388,7 +399,7 @@ Suspected losses and wrong answers come first. Most are from reading.
 
 - One node that returns with a later term may set a needless mark (272).
 - A rebuild that indexes more of a hidden field, as by removing a masking normalizer, needs no confirmation (291).
-- After rolled-back disks, if both histories have a catalog at one position, a relay may take a replica's lost tick for its own (275). The entries of 331 and 370 end with further leads.
+- After rolled-back disks, if both histories have a catalog at one position, a relay may take a replica's lost tick for its own (275). The entries of 331 and 406 end with further leads.
 - `export` cannot read a restored index from a region that has not finished its backfill. `load` does not repeat a restore that home has lost; it fails and says so (282).
 - An abandoned index change is still executed late if it waited inside a proxy, or on a paused machine (265). A deleted index can be restored, except at cluster version 0.3 (282).
 - On shared cores, `operator_gateway_added_after_backup` (503 after the re-seed) and `operator_dead_relays_with_lagging_survivor` (no takeover shown) each failed once. Neither recurred on cores of its own, and no cause is known.
