@@ -31,7 +31,7 @@ Two threads search without pause, in turns: an instance without writes, the newe
     ordered-copies/run.sh build && ordered-copies/matrix.sh 20 12 101
 
 Each cell is the range of three runs of 12 s, after 6 s of warm-up, with three seeds. Eight processes ran at once, in random order, on an otherwise idle
-AMD EPYC with 32 cores. The time per update includes folds, garbage collection, and all creates and deletes. [results.txt](ordered-copies/results.txt)
+AMD EPYC with 32 cores, of an older family than the development machine's. The time per update includes folds, garbage collection, and all creates and deletes. [results.txt](ordered-copies/results.txt)
 has every run. **All 38,267 sampled answers equalled brute force** at their ticks, in hits, counts and facets.
 
 | rows, updates per second | design | µs per update | µs per search without writes | ratio, newest tick | 2 behind | 39 behind | longest tick, ms | bytes per row, with 40 ticks |

@@ -7,7 +7,7 @@ Its measured parts are [ordered-copies.md](ordered-copies.md) and [mapped-postin
 | --- | --- | --- | --- |
 | Content | Documents as they were indexed | Lucene segments, searched from mapped files | Every tick |
 | Changes | Live bits, and each document's last attribute update | A buffer, and immutable update files per segment | Every tick, points in time, commits |
-| Derived indexes | Packed rows, their copies, live document frequencies | Native memory, updated in place, within a budget | Recent ticks, and only for speed |
+| Derived indexes | Packed rows and their copies | Native memory, updated in place, within a budget | Recent ticks, and only for speed |
 
 | rejected | why |
 | --- | --- |
@@ -15,6 +15,7 @@ Its measured parts are [ordered-copies.md](ordered-copies.md) and [mapped-postin
 | Rows and copies as files of the codec | They change in place, and follow the traffic. The table and five copies take 0.45 µs per row to build. |
 | Merges that fold updates into the content | Updates during a merge must be carried over anyway. Carrying all of them is one mechanism, and sources merge as bytes. It costs about 40 bytes per updated document. |
 | Updates keyed by content position, for the whole shard | Merges could ignore them, but a scan without rows would need a hash lookup per document. |
+| Combined postings for several fields | They gain 14 to 37% there, lose 32 to 39% on one field, and would add 300 bytes per listing as a second copy. |
 | Sources outside the segments | They save written bytes, and no CPU. |
 
 ## 1. Attribute updates
@@ -190,14 +191,18 @@ The batch executor stays, with its rule that doc ids ascend. A segment is search
    If that is cheaper, it ranks the doc ids not yet read, block by block, until a block's bound is worse than the threshold. Equal values need the next sort keys, so all their blocks are read, unless ties break by doc id.
    Missing values are read as `missing` says. After twice its estimate the scan is discarded for the first source, since filters can correlate with the order.
 4. A copy's survivors leave their words in the `Workspace`'s `RowBatch`, from which `Column` serves sorts, functions and facets.
-5. By score, a text query ranks the short field's lists first, as [mapped-postings.md](mapped-postings.md) describes. `FunctionPlan` takes its bounds per window.
+5. By score, a text query ranks its lists by descending maximum score, one run each, which puts the short field first. A run skips the documents of earlier lists, and is bounded by the later ones; see [mapped-postings.md](mapped-postings.md). `FunctionPlan` takes its bounds per window.
 
-Live document frequencies are a second `DerivedIndex`: a `VersionedColumn` of deleted postings by term ordinal. Without a version, a search counts as it does today.
+**Live document frequencies** are cached per term and segment, with a `StateKey`. On `Changed`, `findIndexes` probes the deleted doc ids; on `Unknown`, or if the list is shorter, it is counted.
+That took about 100 µs per scored search at 20 million, instead of 440, on a sample that repeats. Counters per term take 1 µs, and half the cores in all, but analyze each deleted source again, which adds 11 µs
+to the mean write. Try them second, as a `DerivedIndex` on a `VersionedColumn`, and keep the better on searches that never repeat.
+
+The signatures for fuzzy words move from the postings cache to `ContentCache`, by term ordinal. They must: Lucene's own queries are 1.4 to 2.4 times slower on the new format.
 
 ## 7. Merges
 
 A segment is merged with the smaller ones, smallest first, once the result would have **4 times** its live documents, or once **25%** of it is deleted (22 to 28, at random per replica). A result has at most
-**8 million** documents, and fits `DiskBudget`. That limit bounds a merge at a few minutes and about 8 GB; one count and one threshold span all segments anyway. A backfill uses a factor of 16, and ends with one merge of everything.
+**8 million** documents, and fits `DiskBudget`. `MergeCodec`'s limit, which counts deleted documents too, rises to 12 million. The limit on the result bounds a merge at a few minutes and about 8 GB; one count and one threshold span all segments anyway. A backfill uses a factor of 16, and ends with one merge of everything.
 Old-format segments are rewritten one at a time, largest first, when no other large merge runs. Compressed sources keep the largest input's dictionary, so that its frames are copied. Every replica still merges for itself.
 
 [merge-policy-model.py](merge-policy-model.py) gives documents merged per standard write, mean segments and mean deleted share. Its merges take no time. Today's policy has 2.5, 10 and 12.5% at 2.5 million.
@@ -218,10 +223,11 @@ Each step leaves main working. The minutes are deadlines. Home sends no patch be
 | **A** Updates | `index.updates`; `index.lucene` except E's files; `BackfillWriter` | 1 (20): `UpdateBuffer`, and `MutableSegment.publishState` with `DerivedIndex` calls. 2 (45): `SegmentSuccessor`, for deletions. 3 (70): updates, their files, commits. 4 (90): compaction, backfill. | `repeatDeletions` |
 | **B** Rows | `index.rows`, `index.paths`; `CachedSegment`, `SegmentCache`, `CopyLeases`, `HugePages` | 1 (10): move `rows`; rename `HeapColumn` to `Column`; `PathVersion`. 2 (40): table, escapes and copies, forced by tests. 3 (70): credits, budget, expiry. 4 (90): stored profile, paths of old states. | `HeapColumn`'s storage, `ValueIndex`, `CopyKind`, `FieldCopy`, `FieldUsage`; last, `SegmentCache` |
 | **C** Planner | `HitSearch`, `search.sort`; `search.execution` except D's files | 1 (35): `RowFilter`, runs, the escapes' run. 2 (60): grouped copies, `RowBatch`. 3 (80): ordered copies. 4 (90): calibrated costs. | `ColumnPlan`'s bucket search |
-| **D** Text | `index.postings`; `Term*` and `Disjunction*` plans and matchers, `SynonymPlan`; `ShardTerm`, `CachedShard`, `LiveSearcher`; `MergeCodec`, `VerifyingInput` | 1 (20): move the format, behind the cluster version. 2 (45): matchers on it. 3 (70): the short field first. 4 (90): live frequencies. | `CachedPostings*`, `PostingList`, `PostingsCopier`, `CachedTermsEnum`, `TermLookups`, `TermKey` |
+| **D** Text | `index.postings`; `Term*` and `Disjunction*` plans and matchers, `SynonymPlan`; `ShardTerm`, `CachedShard`, `LiveSearcher`; `MergeCodec`, `VerifyingInput` | 1 (20): move the format, behind the cluster version. 2 (45): matchers and fuzzy signatures on it. 3 (70): the short field first. 4 (90): live frequencies. | `CachedPostings*`, `PostingList`, `PostingsCopier`, `CachedTermsEnum`, `TermLookups`, `TermKey` |
 | **E** Readers | `index.segment`; `StoredDocuments`, `ColumnQuery`, `HitRenderer`, `HitAddresses`, `HitOrder`, `SortColumn`, `search.aggregation`; `ShardMergePolicy`, `CompressedSourceFormat` | 1 (10): the types of section 4. 2 (40): `TickReader`, both positions. 3 (65): the caches, `ChangeLog`. 4 (90): merge policy, copied frames. | `LiveDocsReader`, `DeletionLog`, the tiered policy |
 
 Packages depend in this order: `rows`, `postings`, `updates`, `segment`, `paths`, `search.cache`, `lucene`. `rows` needs zeroed memory that is committed on first use, so `HugePages` changes to `mmap`; its build loops need `CpuScheduler.yieldCpu`.
+D1 adds `--add-modules=jdk.incubator.vector` to the build, which C1 needs too, and raises `maxChunkSize` above the largest file.
 Until B2 replaces them, `HeapColumn` and `ValueIndex` are not used for a field with updates. A2 is the critical path: before it, a new segment's derived indexes are built after its adoption.
 
 ## 9. Equivalence tests
@@ -240,9 +246,10 @@ The reference is **a plain Lucene index, written anew from a model's sources at 
 
 ## 10. Estimates and risks
 
-- **A standard write costs about 50 µs, with no margin:** 2 for updates, 7 for deletions and their statistics, 15 for indexing and flushing, and 21 to 28 for merges. The next step is a deleted limit of 33%, and then one replica merging for all.
+- **A standard write costs 40 to 47 µs, against a target of 50:** 2 for updates, 2 for deletions, 15 for indexing and flushing, and 21 to 28 for merges. The next step is a deleted limit of 33%, and then one replica merging for all.
 - **A listing takes 1.2 to 1.3 kB, and only with `best_compression`:** 460 bytes of source, 330 of postings, 120 of other Lucene data, 120 to 160 of rows and up to 40 of updates, with 12% deleted.
   Compression adds about 0.1 ms to a search, so it stays an option. Without it a listing takes 1.75 kB.
 - **The heap still grows with the documents,** by about 15 bytes each, or 600 MB at 40 million. Nine of them are the live bits of 40 ticks and 32 points in time.
+- **Phrases may become slower,** since their positions are read through Lucene's cursors, and verifying mapped lists adds 50 to 70 µs per search. Time `review-requests.jsonl` after D2.
 - **Readers over 2 ticks behind miss the ratio of 1.2.** Export that distance as a metric. If it is often higher, apply `TickChanges` to the derived indexes when the read point reaches them.
 - **An upgraded node searches text about four times slower** until the cluster version has risen and its segments are rewritten, because the postings cache is gone. The changelog must say so.
