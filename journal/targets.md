@@ -4,8 +4,8 @@
 
 | | what | 0.3.0 | target | now |
 | --- | --- | --- | --- | --- |
-| T20 | Marketplace searches in one region | 12,000/s at 3.4 to 4 ms | 45,000/s at 0.9 ms | Not measured. The [new shard](shard-storage.md) is designed, and not built. |
-| T21 | 40 million listings on a node | By estimate 8 ms and 2 kB | 0.8 ms, 1.2 kB | Not measured |
+| T20 | Marketplace searches in one region | 12,000/s at 3.4 to 4 ms | 45,000/s at 0.9 ms | Not measured. The [new shard](shard-storage.md) is designed, and not built. In [an experiment](mapped-postings.md) with one segment, a text search of 20 million listings takes 426 µs instead of 1,420, without parsing or fetching. |
+| T21 | 40 million listings on a node | By estimate 8 ms and 2 kB | 0.8 ms, 1.2 kB | Not measured. By estimate, the design needs 1.2 to 1.3 kB with compressed sources. |
 | T22 | Searches per CPU second beside OpenSearch | 5.5x | 12x | Not measured |
 | T23 | A search on gateways and relays | 220 to 570 µs | 100 or 200 µs | Not measured |
 | T24 | A write | 122 µs per copy, 345 WAN bytes | 50 µs, 170 bytes; 10 µs per attribute update | Not measured. [An experiment](ordered-copies.md) outside the product takes 4 to 10 µs per update, without decoding or commits. |

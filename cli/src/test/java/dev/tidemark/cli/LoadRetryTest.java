@@ -4,6 +4,7 @@ import static dev.tidemark.cli.ToolCommandsIT.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.core.Json;
 import java.io.IOException;
@@ -80,11 +81,10 @@ class LoadRetryTest {
         gateway.createContext("/", exchange -> {
             String[] response = (bodies.size() < responses.length ? responses[bodies.size()] : "500 {}").split(" ", 2);
             bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-            byte[] body = response[1].replace('\'', '"').getBytes(UTF_8);
-            exchange.sendResponseHeaders(Integer.parseInt(response[0]), body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
+            sendResponse(exchange, Integer.parseInt(response[0]), response[1]);
         });
+        gateway.createContext(
+                "/_cluster/health", exchange -> sendResponse(exchange, 200, "{'cluster_version': '0.4'}"));
         gateway.start();
         try {
             runCommand(
@@ -97,5 +97,12 @@ class LoadRetryTest {
         }
         assertThat(bodies).hasSameSizeAs(responses);
         return bodies;
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, String json) throws IOException {
+        byte[] body = json.replace('\'', '"').getBytes(UTF_8);
+        exchange.sendResponseHeaders(status, body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
     }
 }
