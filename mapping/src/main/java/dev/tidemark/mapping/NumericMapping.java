@@ -107,13 +107,19 @@ public final class NumericMapping extends FieldMapping {
         return super.findNarrowedParameter(previous);
     }
 
-    @Override
-    void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document) {
+    /** Returns the encoded value of a source's scalar, or null if it yields none. The parameters are those of {@link #addValue}. */
+    @Nullable
+    Long encodeScalar(@Nullable String text, boolean quoted) {
         if (quoted && !coerce) {
             throw new IllegalArgumentException("value is a string, and [coerce] is false");
         }
         boolean isNumber = type != NumericType.DATE && type != NumericType.BOOLEAN;
-        Long value = text == null || (isNumber && text.isEmpty()) ? nullValue : Long.valueOf(parseSourceValue(text));
+        return text == null || (isNumber && text.isEmpty()) ? nullValue : Long.valueOf(parseSourceValue(text));
+    }
+
+    @Override
+    void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document) {
+        Long value = encodeScalar(text, quoted);
         if (value == null || document == null) {
             return;
         }

@@ -66,6 +66,7 @@ public final class Schema {
     private final Map<String, Mapping> mappingsByPath;
     private final List<FieldMapping> fields;
     private final List<SortKey> sortKeys;
+    private final AttributeFields attributeFields;
     private final boolean compressesSources;
     private final double maxTokensPerByte;
     private final double maxStepsPerByte;
@@ -107,6 +108,7 @@ public final class Schema {
         hasExpensiveAnalyzer = fields.stream().anyMatch(Schema::isAnalyzerExpensive);
         compressesSources = settings.path("codec").asString("").matches("(?i)best_compression|zlib|zstd|zstd_no_dict");
         sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
+        attributeFields = new AttributeFields(this);
     }
 
     private Schema(Schema original, Consumer<String> nameCheck) {
@@ -119,6 +121,7 @@ public final class Schema {
         mappingsByPath = original.mappingsByPath;
         fields = original.fields;
         sortKeys = original.sortKeys;
+        attributeFields = original.attributeFields;
         compressesSources = original.compressesSources;
         maxTokensPerByte = original.maxTokensPerByte;
         maxStepsPerByte = original.maxStepsPerByte;
@@ -143,7 +146,7 @@ public final class Schema {
     }
 
     /** Returns the {@code copy_to} targets of each dynamic template that has any. */
-    private List<List<FieldMapping>> listTemplateTargets() {
+    List<List<FieldMapping>> listTemplateTargets() {
         DynamicTemplates templates = root.copyingTemplates();
         return templates == null ? List.of() : templates.listTargetGroups();
     }
@@ -416,6 +419,10 @@ public final class Schema {
     /** Returns the configured keys of the index sort. */
     public List<SortKey> getSortKeys() {
         return sortKeys;
+    }
+
+    public AttributeFields getAttributeFields() {
+        return attributeFields;
     }
 
     /**

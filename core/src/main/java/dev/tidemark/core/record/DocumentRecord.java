@@ -11,15 +11,54 @@ public sealed interface DocumentRecord extends LogRecord {
     /** A JSON or CBOR record of release 0.3.0 lacks it, so the constructors replace null. */
     ExternalVersion externalVersion();
 
-    /** A document whose {@code source} is UTF-8 JSON. */
-    record Put(long seqNo, long indexId, String id, long version, ExternalVersion externalVersion, byte[] source)
+    /**
+     * A whole document.
+     *
+     * @param contentSeqNo the position of the last write that was no attribute update. It equals {@code seqNo} in the log. A JSON
+     *     or CBOR record of release 0.3.0 lacks it, so the constructor replaces 0.
+     * @param source UTF-8 JSON, with every attribute update up to {@code seqNo} applied
+     */
+    record Put(
+            long seqNo,
+            long indexId,
+            String id,
+            long version,
+            ExternalVersion externalVersion,
+            long contentSeqNo,
+            byte[] source)
             implements DocumentRecord {
         public Put {
             externalVersion = externalVersion == null ? ExternalVersion.ofLastWrite(version) : externalVersion;
+            contentSeqNo = contentSeqNo == 0 ? seqNo : contentSeqNo;
+        }
+
+        public Put(long seqNo, long indexId, String id, long version, ExternalVersion externalVersion, byte[] source) {
+            this(seqNo, indexId, id, version, externalVersion, seqNo, source);
         }
 
         public Put(long seqNo, long indexId, String id, long version, byte[] source) {
             this(seqNo, indexId, id, version, ExternalVersion.ofLastWrite(version), source);
+        }
+    }
+
+    /**
+     * An attribute update of the document that was put at {@code contentSeqNo}.
+     *
+     * @param patch every field that has changed since {@code contentSeqNo}, also one that has its old value again. It therefore
+     *     applies to any source since that position, and only a document's last update counts.
+     */
+    record Update(
+            long seqNo,
+            long indexId,
+            String id,
+            long version,
+            ExternalVersion externalVersion,
+            long contentSeqNo,
+            AttributePatch patch)
+            implements DocumentRecord {
+        /** Returns the document after this update. {@code source} is its source at any position since {@code contentSeqNo}. */
+        public Put applyTo(byte[] source) {
+            return new Put(seqNo, indexId, id, version, externalVersion, contentSeqNo, patch.applyTo(source));
         }
     }
 

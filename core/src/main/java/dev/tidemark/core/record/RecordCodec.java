@@ -14,8 +14,8 @@ import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * Encodes a list of records, in any order, as one format byte followed by the plain or compressed records. A record's
- * header byte has its kind in bits 0 to 2, and the code of {@link ExternalVersionCodec}. Bits 6 and 7 are free to mark
- * further optional fields.
+ * header byte has its kind in bits 0 to 2, and the code of {@link ExternalVersionCodec}. Bit 6 marks a
+ * {@code contentSeqNo} below the record's position. Bit 7 is free.
  */
 public final class RecordCodec {
     private static final byte PLAIN_V1 = 1;
@@ -25,6 +25,8 @@ public final class RecordCodec {
     private static final byte DELETE = 2;
     private static final byte TICK = 3;
     private static final byte CATALOG = 4;
+    private static final byte UPDATE = 5;
+    private static final int CONTENT_DISTANCE_FLAG = 1 << 6;
 
     private RecordCodec() {}
 
@@ -84,17 +86,15 @@ public final class RecordCodec {
 
     private static void writeRecord(DataOutput output, LogRecord record) throws IOException {
         switch (record) {
-            case DocumentRecord document -> {
-                byte kind = document instanceof DocumentRecord.Put ? PUT : DELETE;
-                output.writeByte(ExternalVersionCodec.addCode(kind, document.version(), document.externalVersion()));
-                output.writeVLong(document.indexId());
-                output.writeString(document.id());
-                output.writeVLong(document.version());
-                ExternalVersionCodec.writeDistance(output, document.version(), document.externalVersion());
-                if (document instanceof DocumentRecord.Put put) {
-                    writeBytes(output, put.source());
-                }
+            case DocumentRecord.Put put -> {
+                writeDocumentHeader(output, PUT, put, put.contentSeqNo());
+                writeBytes(output, put.source());
             }
+            case DocumentRecord.Update update -> {
+                writeDocumentHeader(output, UPDATE, update, update.contentSeqNo());
+                AttributePatchCodec.writePatch(output, update.patch());
+            }
+            case DocumentRecord.Delete delete -> writeDocumentHeader(output, DELETE, delete, delete.seqNo());
             case Tick tick -> {
                 output.writeByte(TICK);
                 output.writeVLong(tick.number());
@@ -107,18 +107,45 @@ public final class RecordCodec {
         }
     }
 
+    private static void writeDocumentHeader(DataOutput output, byte kind, DocumentRecord document, long contentSeqNo)
+            throws IOException {
+        long contentDistance = document.seqNo() - contentSeqNo;
+        byte header = contentDistance == 0 ? kind : (byte) (kind | CONTENT_DISTANCE_FLAG);
+        output.writeByte(ExternalVersionCodec.addCode(header, document.version(), document.externalVersion()));
+        output.writeVLong(document.indexId());
+        output.writeString(document.id());
+        output.writeVLong(document.version());
+        ExternalVersionCodec.writeDistance(output, document.version(), document.externalVersion());
+        if (contentDistance != 0) {
+            output.writeVLong(contentDistance);
+        }
+    }
+
     private static LogRecord readRecord(ByteArrayDataInput input, long seqNo) throws IOException {
         byte header = input.readByte();
-        byte kind = ExternalVersionCodec.removeCode(header);
+        int kind = ExternalVersionCodec.removeCode(header) & ~CONTENT_DISTANCE_FLAG;
         return switch (kind) {
-            case PUT, DELETE -> {
+            case PUT, UPDATE, DELETE -> {
                 long indexId = input.readVLong();
                 String id = input.readString();
                 long version = input.readVLong();
                 ExternalVersion externalVersion = ExternalVersionCodec.readExternalVersion(input, header, version);
-                yield kind == PUT
-                        ? new DocumentRecord.Put(seqNo, indexId, id, version, externalVersion, readBytes(input))
-                        : new DocumentRecord.Delete(seqNo, indexId, id, version, externalVersion);
+                long contentSeqNo = (header & CONTENT_DISTANCE_FLAG) == 0 ? seqNo : seqNo - input.readVLong();
+                yield switch (kind) {
+                    case PUT ->
+                        new DocumentRecord.Put(
+                                seqNo, indexId, id, version, externalVersion, contentSeqNo, readBytes(input));
+                    case UPDATE ->
+                        new DocumentRecord.Update(
+                                seqNo,
+                                indexId,
+                                id,
+                                version,
+                                externalVersion,
+                                contentSeqNo,
+                                AttributePatchCodec.readPatch(input));
+                    default -> new DocumentRecord.Delete(seqNo, indexId, id, version, externalVersion);
+                };
             }
             case TICK -> new Tick(seqNo, input.readVLong(), input.readVLong());
             case CATALOG -> new CatalogRecord(Json.BINARY_MAPPER.readValue(readBytes(input), Catalog.class));

@@ -1,0 +1,131 @@
+package dev.tidemark.core.record;
+
+import dev.tidemark.core.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Iterates over the scalar values of a well-formed JSON object, in the order of their bytes. */
+final class ScalarScanner {
+    private static final int ARRAY = -1;
+
+    private final byte[] json;
+    private final int endOffset;
+
+    /** For each open object, the offset of its current key. {@link #ARRAY} for an open array. */
+    private int[] keyOffsets = new int[4];
+
+    private int depth;
+    private int valueIndex = -1;
+    private int valueStart;
+    private int valueEnd;
+
+    ScalarScanner(byte[] json, int offset, int length) {
+        this.json = json;
+        endOffset = offset + length;
+        valueStart = offset;
+        valueEnd = offset;
+    }
+
+    /** Advances to the next scalar value. Returns false, and must not be called again, if there is none. */
+    boolean advanceValue() {
+        int position = valueEnd;
+        boolean expectsKey = false;
+        while (position < endOffset) {
+            byte token = json[position];
+            if (isScalarStart(token)) {
+                int scalarEnd = findScalarEnd(json, position);
+                if (!expectsKey) {
+                    valueIndex++;
+                    valueStart = position;
+                    valueEnd = scalarEnd;
+                    return true;
+                }
+                keyOffsets[depth - 1] = position;
+                expectsKey = false;
+                position = scalarEnd;
+                continue;
+            }
+            switch (token) {
+                case '{', '[' -> {
+                    if (depth == keyOffsets.length) {
+                        keyOffsets = Arrays.copyOf(keyOffsets, 2 * depth);
+                    }
+                    expectsKey = token == '{';
+                    keyOffsets[depth++] = expectsKey ? position : ARRAY;
+                }
+                case '}', ']' -> depth--;
+                case ',' -> expectsKey = keyOffsets[depth - 1] != ARRAY;
+                default -> {}
+            }
+            position++;
+        }
+        return false;
+    }
+
+    int getValueIndex() {
+        return valueIndex;
+    }
+
+    int getValueStart() {
+        return valueStart;
+    }
+
+    int getValueEnd() {
+        return valueEnd;
+    }
+
+    boolean isInArray() {
+        for (int level = 0; level < depth; level++) {
+            if (keyOffsets[level] == ARRAY) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the dotted path of the current value. */
+    String buildPath() {
+        String path = decodeKey(keyOffsets[0]);
+        for (int level = 1; level < depth; level++) {
+            if (keyOffsets[level] != ARRAY) {
+                path = path + "." + decodeKey(keyOffsets[level]);
+            }
+        }
+        return path;
+    }
+
+    private String decodeKey(int offset) {
+        return decodeString(json, offset, findScalarEnd(json, offset) - offset);
+    }
+
+    /** Decodes the string literal at {@code offset}, whose {@code length} includes the quotes. */
+    static String decodeString(byte[] json, int offset, int length) {
+        String text = new String(json, offset + 1, length - 2, StandardCharsets.UTF_8);
+        return text.indexOf('\\') < 0 ? text : Json.MAPPER.readValue(json, offset, length, String.class);
+    }
+
+    /** Returns whether {@code token}, outside a string, is neither white space nor a structural character. */
+    static boolean isScalarStart(byte token) {
+        return switch (token) {
+            case '{', '}', '[', ']', ',', ':', ' ', '\t', '\r', '\n' -> false;
+            default -> true;
+        };
+    }
+
+    /** Returns the offset after the key or scalar value that starts at {@code offset}. */
+    static int findScalarEnd(byte[] json, int offset) {
+        int position = offset + 1;
+        if (json[offset] != '"') {
+            while (isScalarStart(json[position])) {
+                position++;
+            }
+            return position;
+        }
+        for (; json[position] != '"'; position++) {
+            if (json[position] == '\\') {
+                position++;
+            }
+        }
+        return position + 1;
+    }
+}
