@@ -4,6 +4,7 @@ import dev.tidemark.channel.DiskThreads;
 import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.client.RelayChannelClient;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.settings.IndexSettings;
@@ -84,6 +85,8 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                                 channel::isReceiving,
                                 view -> {
                                     channel.observeView(view);
+                                    storage.setWritesNewFormats(
+                                            view.latestCatalog().supports(ClusterVersion.V0_4));
                                     // The manager opens and reports no replica before its first view. Views repeat.
                                     if (warmedUp.isDone()
                                             || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {

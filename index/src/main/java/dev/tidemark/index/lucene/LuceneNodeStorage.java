@@ -48,6 +48,7 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final AtomicInteger backfillCount = new AtomicInteger();
     private final AtomicInteger verificationEpoch = new AtomicInteger();
 
+    private volatile boolean writesNewFormats = true;
     private volatile TaskRunner taskRunner = (_, _, action) -> action.run();
     private volatile SegmentWarmer segmentWarmer = (_, _) -> {};
 
@@ -152,6 +153,15 @@ public final class LuceneNodeStorage implements NodeStorage {
     /** Sets the scheduler of flushes and merges. */
     public void setTaskRunner(TaskRunner taskRunner) {
         this.taskRunner = taskRunner;
+    }
+
+    /** Sets whether the cluster version is at least 0.4. Until then, a peer of release 0.3.0 may copy any commit. */
+    public void setWritesNewFormats(boolean writesNewFormats) {
+        this.writesNewFormats = writesNewFormats;
+    }
+
+    boolean writesNewFormats() {
+        return writesNewFormats;
     }
 
     TaskRunner getTaskRunner() {

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.FileDisk;
@@ -57,7 +58,10 @@ import org.slf4j.LoggerFactory;
 final class LuceneShardStorage implements ShardStorage {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneShardStorage.class);
     private static final String STATE_FILE_NAME = "commit.state";
-    private static final int STATE_FORMAT_VERSION = 2;
+
+    /** Version 3 has the same fields. It marks a commit whose other files release 0.3.0 may misread. */
+    private static final FormatVersion STATE_FORMAT_VERSION = new FormatVersion(2, 3);
+
     private static final long MAX_SCRUB_STEP_BYTES = 512 << 20;
     private static final Pattern COMMIT_DIRECTORY_NAME = Pattern.compile("commit-(\\d{1,18})");
     private static final Pattern LUCENE_FILE_NAME = Pattern.compile("\\w[\\w.-]*");
@@ -175,7 +179,7 @@ final class LuceneShardStorage implements ShardStorage {
             }
             committedSnapshots.put(id, source.getKey());
         }
-        getStateFile(id).writeValue(state);
+        writeState(id, state);
         node.getMetrics().commitDuration().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
         return new Commit(id, state);
     }
@@ -279,7 +283,7 @@ final class LuceneShardStorage implements ShardStorage {
             directory.sync(names);
             directory.syncMetaData();
         }
-        getStateFile(commitId).writeValue(state);
+        writeState(commitId, state);
         return reindexOutdatedDocuments(new Commit(commitId, state));
     }
 
@@ -319,7 +323,7 @@ final class LuceneShardStorage implements ShardStorage {
     /** Returns nothing for an incomplete, corrupt or unreadable commit. Other errors may be transient. */
     private Optional<Commit> loadCommit(long id) throws IOException {
         try {
-            Optional<ShardState> state = getStateFile(id).readValue();
+            Optional<ShardState> state = getStateFile(id, STATE_FORMAT_VERSION).readValue();
             if (state.isPresent()) {
                 verifyCommit(id);
             }
@@ -356,8 +360,12 @@ final class LuceneShardStorage implements ShardStorage {
         return getCommitPath(commitId).resolve(name);
     }
 
-    private StateFile<ShardState> getStateFile(long commitId) {
-        return new StateFile<>(
-                new FileDisk(getCommitPath(commitId)), STATE_FILE_NAME, STATE_FORMAT_VERSION, ShardState.class);
+    private void writeState(long commitId, ShardState state) {
+        int version = node.writesNewFormats() ? STATE_FORMAT_VERSION.current() : STATE_FORMAT_VERSION.oldest();
+        getStateFile(commitId, new FormatVersion(version, version)).writeValue(state);
+    }
+
+    private StateFile<ShardState> getStateFile(long commitId, FormatVersion version) {
+        return new StateFile<>(new FileDisk(getCommitPath(commitId)), STATE_FILE_NAME, version, ShardState.class);
     }
 }

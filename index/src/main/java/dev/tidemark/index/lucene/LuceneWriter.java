@@ -101,7 +101,12 @@ final class LuceneWriter implements ShardWriter {
         directory = new ScratchDirectory(node.openDirectory(path));
         mergePolicy = new ShardMergePolicy(node.getDiskBudget(), node.getMappingBudget()::requiresCompoundFiles);
         IndexWriterConfig config = WriterConfigs.createConfig(
-                schema, mergePolicy, this::runMerge, segment -> warmSegments(List.of(segment)), failure -> {
+                schema,
+                node::writesNewFormats,
+                mergePolicy,
+                this::runMerge,
+                segment -> warmSegments(List.of(segment)),
+                failure -> {
                     if (!destroyed.get()) {
                         onFailure.accept(failure);
                     }

@@ -37,7 +37,12 @@ final class MemorySegmentCopier {
                 IndexWriter writer = new IndexWriter(
                         directory,
                         WriterConfigs.createConfig(
-                                schema, NoMergePolicy.INSTANCE, (_, merge) -> merge.run(), _ -> {}, _ -> {}))) {
+                                schema,
+                                node::writesNewFormats,
+                                NoMergePolicy.INSTANCE,
+                                (_, merge) -> merge.run(),
+                                _ -> {},
+                                _ -> {}))) {
             for (LeafReader leaf : snapshot.getLeaves()) {
                 if (FilterLeafReader.unwrap(leaf) instanceof MemoryReader memory) {
                     writer.addIndexes(memory.sortForFlush(leaf.getLiveDocs(), schema.getIndexSort()));

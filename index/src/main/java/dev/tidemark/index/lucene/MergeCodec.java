@@ -87,6 +87,7 @@ final class MergeCodec extends Lucene104Codec {
 
         @Override
         public void merge(MergeState state, NormsProducer norms) throws IOException {
+            MergeScope.recordState(state);
             long inputDocCount = Arrays.stream(state.maxDocs).asLongStream().sum();
             if (inputDocCount > MAX_MERGED_DOC_COUNT) {
                 super.merge(state, norms);

@@ -7,24 +7,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.codecs.FieldsProducer;
-import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentCommitInfo;
-import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.packed.PackedInts;
 
 /** The field lengths that the inputs of a merge have stored. Counting them again would cost a cache miss per posting. */
 final class MergedLengths implements LengthCountingFields.KnownLengths {
-    /** Lucene does not tell a codec which segments it merges. */
-    private static final ScopedValue<List<SegmentCommitInfo>> INPUT_SEGMENTS = ScopedValue.newInstance();
-
     private final MergeState state;
     private final List<Map<String, PackedInts.Reader>> inputs = new ArrayList<>();
 
-    /** The instance has no lengths outside {@link #runMerge}, and in a flush. */
+    /** The instance has no lengths outside {@link MergeScope#runMerge}, and in a flush. */
     MergedLengths(MergeState state) throws IOException {
         this.state = state;
-        List<SegmentCommitInfo> segments = INPUT_SEGMENTS.orElse(List.of());
+        List<SegmentCommitInfo> segments = MergeScope.getCurrent().getInputs();
         if (Arrays.equals(
                 state.maxDocs,
                 segments.stream().mapToInt(segment -> segment.info.maxDoc()).toArray())) {
@@ -32,14 +27,6 @@ final class MergedLengths implements LengthCountingFields.KnownLengths {
                 inputs.add(FieldLengthFile.readFields(segment.info));
             }
         }
-    }
-
-    /** {@code action} executes {@code merge} on this thread. */
-    static void runMerge(MergePolicy.OneMerge merge, IORunnable action) throws IOException {
-        ScopedValue.where(INPUT_SEGMENTS, merge.segments).call(() -> {
-            action.run();
-            return merge;
-        });
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.mapping.Schema;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.IndexCommit;
@@ -26,8 +27,10 @@ final class WriterConfigs {
 
     private WriterConfigs() {}
 
+    /** While {@code writesNewFormats} is false, release 0.3.0 can read the new segments. */
     static IndexWriterConfig createConfig(
             Schema schema,
+            BooleanSupplier writesNewFormats,
             MergePolicy mergePolicy,
             MergeRunner mergeRunner,
             IndexWriter.IndexReaderWarmer mergeWarmer,
@@ -88,7 +91,7 @@ final class WriterConfigs {
         @Override
         protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
             try {
-                runner.runMerge(merge, () -> MergedLengths.runMerge(merge, () -> super.doMerge(source, merge)));
+                runner.runMerge(merge, () -> MergeScope.runMerge(merge, () -> super.doMerge(source, merge)));
             } catch (MergePolicy.MergeAbortedException _) {
                 // Only running an aborted merge releases its segments. After the next flush, the policy selects smaller
                 // merges.

@@ -61,7 +61,7 @@ class MergeCodecTest {
         scheduler = new ConcurrentMergeScheduler() {
             @Override
             protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
-                MergedLengths.runMerge(merge, () -> super.doMerge(source, merge));
+                MergeScope.runMerge(merge, () -> super.doMerge(source, merge));
             }
         };
         assertThat(mergeSegments(new MergeCodec(), segmentCount, segmentDocCount, deletionInterval))

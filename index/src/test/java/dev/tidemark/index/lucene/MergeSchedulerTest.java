@@ -36,6 +36,7 @@ class MergeSchedulerTest implements MergeScheduler.MergeSource {
     private final DiskBudget diskBudget = new DiskBudget(64, () -> 1000L * MIB, () -> 1000L * MIB);
     private final IndexWriterConfig config = WriterConfigs.createConfig(
             Schema.of(RandomDocuments.LAYOUT),
+            () -> true,
             NoMergePolicy.INSTANCE,
             (merge, action) -> {
                 try (DiskBudget.Reservation _ =

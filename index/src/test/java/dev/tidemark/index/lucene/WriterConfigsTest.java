@@ -29,7 +29,7 @@ class WriterConfigsTest {
             throw new MergePolicy.MergeAbortedException();
         };
         IndexWriterConfig config =
-                WriterConfigs.createConfig(schema, new TieredMergePolicy(), runner, _ -> {}, failures::add);
+                WriterConfigs.createConfig(schema, () -> true, new TieredMergePolicy(), runner, _ -> {}, failures::add);
 
         try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
             for (int seqNo = 1; seqNo <= 30; seqNo++) {
