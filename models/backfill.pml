@@ -1,13 +1,19 @@
 /*
  * A shard's backfill beside its live stream (Backfill, BackfillWriter, BackfillProgress).
  *
- * The model covers every history of N puts and deletes on two keys. A record's version is its seq_no, every position
- * is a tick, and a slice is one key. The shard starts empty or as an exact old state, and subscribes at any later
- * position. Live records overwrite without a comparison, but a put of a key that is not yet requested is skipped. A
+ * The model covers every history of N puts, attribute updates and deletes on two keys. A record's version is its
+ * seq_no, every position is a tick, and a slice is one key. The shard starts empty or as an exact old state, and
+ * subscribes at any later position.
+ *
+ * Live records overwrite without a comparison, but a put of a key that is not yet requested is skipped. A
  * chunk may be read at any position of its source, and is indexed at any time after its acceptance. The shard may
  * commit at any moment, crash once, and miss GAPS intervals of the live stream.
  *
- * Checked: whenever no slice is pending, the shard equals home's state at the shard's position.
+ * An update has no source. It is skipped as a put is. In a requested slice it is applied if the shard has its content,
+ * and the key's last one is kept, to be applied to the chunk's put. A crash loses the kept updates.
+ *
+ * Checked: whenever no slice is pending, the shard equals home's state at the shard's position. No update is applied
+ * to other content than its own, and one before the cursor always finds that content.
  *
  * Each flag removes one rule:
  *   NO_MINIMUM_MARK    a chunk may be older than the position at which it was requested
@@ -19,6 +25,11 @@
  *   NO_LIVE_FROM_RESET a gap does not move the position after which the live stream has applied every delete
  *   NO_EARLY_DELETES   a delete of a key that is not yet requested is skipped too
  *   NO_TOMBSTONE_NEED  a shard that holds documents may use the local source, which has no tombstones
+ *   NO_RECENT_UPDATES  an update is not kept for the chunk
+ *   NO_EAGER_UPDATES   an update is only kept, although the chunk omits a document that has not changed by its mark
+ *   NO_SEPARATE_UPDATES an update makes the chunk's record outdated, as a put does
+ *   NO_CONTENT_CHECK   an update is applied to any version of its document
+ *   NO_CUMULATIVE_PATCH an update has only the fields that its own write has changed
  * WITNESS asserts that no run completes after a crash and a gap, and must be violated.
  */
 #ifndef N
@@ -37,13 +48,15 @@
 /* Home's log. */
 byte record_key[N + 1];
 bool is_delete[N + 1];
+byte content_seq_no[N + 1];
+#define IS_UPDATE(s) (content_seq_no[s] != s)
 
 /* What a commit stores. A version of 0 is an absent document. */
 typedef Shard { byte version[KEYS]; byte since[KEYS]; byte position, cursor, live_from; bool needs_tombstones };
 Shard shard, commit;
 
 /* In memory. */
-byte slice[KEYS], minimum_mark[KEYS], chunk_record[KEYS], recent[KEYS];
+byte slice[KEYS], minimum_mark[KEYS], chunk_record[KEYS], recent[KEYS], recent_update[KEYS];
 bool crashed;
 byte gap_count;
 
@@ -68,6 +81,16 @@ inline write_record(s) {
   shard.version[record_key[s]] = (is_delete[s] -> 0 : s)
 }
 
+inline write_update(s) {
+  assert(content_seq_no[shard.version[key]] == content_seq_no[s]);
+#ifdef NO_CUMULATIVE_PATCH
+  find_latest(key, s - 1);
+  shard.version[key] = (shard.version[key] == latest -> s : shard.version[key])
+#else
+  shard.version[key] = s
+#endif
+}
+
 inline copy_shard(destination, source) {
   for (i : 0 .. KEYS - 1) { destination.version[i] = source.version[i]; destination.since[i] = source.since[i] }
   destination.position = source.position; destination.cursor = source.cursor;
@@ -75,7 +98,9 @@ inline copy_shard(destination, source) {
 }
 
 inline drop_slices() {
-  for (i : 0 .. KEYS - 1) { slice[i] = UNREQUESTED; minimum_mark[i] = 0; chunk_record[i] = 0; recent[i] = 0 }
+  for (i : 0 .. KEYS - 1) {
+    slice[i] = UNREQUESTED; minimum_mark[i] = 0; chunk_record[i] = 0; recent[i] = 0; recent_update[i] = 0
+  }
 }
 
 inline finish_step() {
@@ -89,9 +114,30 @@ inline finish_step() {
   key = 0; seq_no = 0; latest = 0
 }
 
-inline apply_live_record() {
-  shard.position++;
-  key = record_key[shard.position];
+#define AWAITS_CHUNK (slice[key] == REQUESTED || slice[key] == ACCEPTED)
+
+inline apply_live_update() {
+  if
+  :: key >= shard.cursor && slice[key] == UNREQUESTED
+#ifdef NO_CONTENT_CHECK
+  :: key >= shard.cursor && shard.version[key] == 0
+#else
+  :: key >= shard.cursor && content_seq_no[shard.version[key]] != content_seq_no[shard.position]
+#endif
+#ifdef NO_EAGER_UPDATES
+  :: AWAITS_CHUNK
+#endif
+  :: else -> write_update(shard.position)
+  fi;
+#ifdef NO_SEPARATE_UPDATES
+  recent[key] = (AWAITS_CHUNK -> shard.position : 0);
+#endif
+#ifndef NO_RECENT_UPDATES
+  recent_update[key] = (AWAITS_CHUNK -> shard.position : 0);
+#endif
+}
+
+inline apply_live_put_or_delete() {
   if
 #ifdef NO_EARLY_DELETES
   :: key >= shard.cursor && slice[key] == UNREQUESTED
@@ -101,8 +147,17 @@ inline apply_live_record() {
   :: else -> write_record(shard.position)
   fi;
 #ifndef NO_RECENT_IDS
-  recent[key] = (slice[key] == REQUESTED || slice[key] == ACCEPTED -> shard.position : 0);
+  recent[key] = (AWAITS_CHUNK -> shard.position : 0);
 #endif
+}
+
+inline apply_live_record() {
+  shard.position++;
+  key = record_key[shard.position];
+  if
+  :: IS_UPDATE(shard.position) -> apply_live_update()
+  :: else -> apply_live_put_or_delete()
+  fi
 }
 
 inline accept_chunk() {
@@ -129,10 +184,14 @@ inline accept_chunk() {
 inline index_chunk() {
   if
   :: chunk_record[key] > recent[key] && (!is_delete[chunk_record[key]] || chunk_record[key] <= shard.live_from) ->
-     write_record(chunk_record[key])
+     write_record(chunk_record[key]);
+     if
+     :: recent_update[key] > chunk_record[key] -> write_update(recent_update[key])
+     :: else
+     fi
   :: else
   fi;
-  slice[key] = INDEXED; chunk_record[key] = 0; recent[key] = 0
+  slice[key] = INDEXED; chunk_record[key] = 0; recent[key] = 0; recent_update[key] = 0
 }
 
 inline skip_live_records() {
@@ -157,7 +216,14 @@ resubscribe:
 
 init {
   atomic {
-    for (seq_no : 1 .. N) { choose(record_key[seq_no], 0, KEYS - 1); choose(is_delete[seq_no], 0, 1) }
+    for (seq_no : 1 .. N) {
+      choose(record_key[seq_no], 0, KEYS - 1);
+      find_latest(record_key[seq_no], seq_no - 1);
+      if
+      :: content_seq_no[seq_no] = seq_no; choose(is_delete[seq_no], 0, 1)
+      :: latest > 0 && !is_delete[latest] -> content_seq_no[seq_no] = content_seq_no[latest]
+      fi
+    }
     choose(seq_no, 0, N);  /* 0 is a rebuild; any other position is a catch-up. */
     for (i : 0 .. KEYS - 1) {
       find_latest(i, seq_no);
@@ -176,7 +242,8 @@ init {
        choose(key, shard.cursor, KEYS - 1);
        if
        :: slice[key] == UNREQUESTED -> slice[key] = REQUESTED; minimum_mark[key] = shard.position
-       :: slice[key] == REQUESTED -> slice[key] = UNREQUESTED; minimum_mark[key] = 0; recent[key] = 0
+       :: slice[key] == REQUESTED ->
+          slice[key] = UNREQUESTED; minimum_mark[key] = 0; recent[key] = 0; recent_update[key] = 0
        :: slice[key] == REQUESTED -> accept_chunk()
        :: slice[key] == ACCEPTED -> index_chunk()
 #ifdef NO_CURSOR_ORDER

@@ -39,7 +39,7 @@ record DecodedBatch(Batch batch, List<LogRecord> records, long[] hashes, long he
     }
 
     static long estimateBytes(LogRecord record) {
-        return RECORD_OVERHEAD_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
+        return RECORD_OVERHEAD_BYTES + (record instanceof DocumentRecord document ? document.computeBodyBytes() : 0);
     }
 
     /** Returns the records that pass {@code filter}, without the batch's payload. */

@@ -11,6 +11,20 @@ public sealed interface DocumentRecord extends LogRecord {
     /** A JSON or CBOR record of release 0.3.0 lacks it, so the constructors replace null. */
     ExternalVersion externalVersion();
 
+    /** Returns the one record that has the effect of this one and then of {@code later}, the next record of the same id. */
+    default DocumentRecord mergeRecord(DocumentRecord later) {
+        return this instanceof Put put && later instanceof Update update ? update.applyTo(put.source()) : later;
+    }
+
+    /** Returns the length of the source or the patch. */
+    default int computeBodyBytes() {
+        return switch (this) {
+            case Put put -> put.source().length;
+            case Update update -> update.patch().computeByteCount();
+            case Delete _ -> 0;
+        };
+    }
+
     /**
      * A whole document.
      *

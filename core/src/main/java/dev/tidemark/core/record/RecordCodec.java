@@ -45,8 +45,8 @@ public final class RecordCodec {
     private static BytesRef encodePlain(List<? extends LogRecord> records) {
         long expectedBytes = 1;
         for (LogRecord record : records) {
-            expectedBytes +=
-                    EXPECTED_HEADER_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
+            expectedBytes += EXPECTED_HEADER_BYTES
+                    + (record instanceof DocumentRecord document ? document.computeBodyBytes() : 0);
         }
         GrowingOutput output = new GrowingOutput(Math.toIntExact(expectedBytes));
         output.writeByte(PLAIN_V1);

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
-/** Applies consecutive batches, of which only the final state will be read: the last record per id. */
+/** Applies consecutive batches, of which only the final state will be read: one record per id. A put absorbs later updates. */
 final class ApplyStep {
     /** Bounds the decoded records in memory, whatever the compression ratio of the batches. */
     private static final int MAX_BUFFERED_BYTES = 4 << 20;
@@ -27,8 +27,10 @@ final class ApplyStep {
         for (Batch batch : batches) {
             for (LogRecord record : batch.decodeRecords()) {
                 if (record instanceof DocumentRecord document && document.seqNo() > afterSeqNo) {
-                    DocumentRecord replaced = lastRecords.putLast(document.id(), document);
-                    bufferedBytes += estimateBytes(document) - (replaced == null ? 0 : estimateBytes(replaced));
+                    DocumentRecord replaced = lastRecords.get(document.id());
+                    DocumentRecord merged = replaced == null ? document : replaced.mergeRecord(document);
+                    lastRecords.putLast(document.id(), merged);
+                    bufferedBytes += estimateBytes(merged) - (replaced == null ? 0 : estimateBytes(replaced));
                     recordCount++;
                 }
             }
@@ -42,7 +44,7 @@ final class ApplyStep {
     }
 
     private static int estimateBytes(DocumentRecord record) {
-        return RECORD_OVERHEAD_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
+        return RECORD_OVERHEAD_BYTES + record.computeBodyBytes();
     }
 
     private static void drainRecords(Map<String, DocumentRecord> records, RecordSink sink) throws IOException {

@@ -8,7 +8,7 @@ import org.apache.lucene.util.StringHelper;
 /**
  * What verification compares of one document or tombstone.
  *
- * @param checksum covers the id, the version, the position and the source; 0 for a tombstone
+ * @param checksum covers the id, the version, both positions and the source; 0 for a tombstone
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record DocumentDigest(String id, long version, long seqNo, boolean deleted, long checksum) {
@@ -21,6 +21,10 @@ public record DocumentDigest(String id, long version, long seqNo, boolean delete
         long checksum = hashBytes(new BytesRef(put.id()));
         checksum = mixValue(checksum, put.version());
         checksum = mixValue(checksum, put.seqNo());
+        // Release 0.3.0 computes the same checksum for each document that it can hold.
+        if (put.contentSeqNo() != put.seqNo()) {
+            checksum = mixValue(checksum, put.contentSeqNo());
+        }
         checksum = mixValue(checksum, hashBytes(new BytesRef(put.source())));
         return new DocumentDigest(put.id(), put.version(), put.seqNo(), false, checksum);
     }
