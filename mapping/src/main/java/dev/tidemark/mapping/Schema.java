@@ -412,7 +412,7 @@ public final class Schema {
     public Sort getIndexSort() {
         List<SortField> sortFields = new ArrayList<>();
         sortKeys.forEach(key -> sortFields.add(key.createSortField()));
-        sortFields.add(new SortField(StoredDocuments.SEQ_NO_FIELD, SortField.Type.LONG));
+        sortFields.add(new SortField(StoredDocuments.CONTENT_SEQ_NO_FIELD, SortField.Type.LONG));
         return new Sort(sortFields.toArray(SortField[]::new));
     }
 

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code _id}: one term, the big-endian id hash followed by the id. Term order is therefore the key order of the
  *       home store, and a hash range is a term range. An id that is too long for a term is replaced by its digest.
- *   <li>{@code _seq_no}: numeric doc values.
+ *   <li>{@code _seq_no}: numeric doc values with the {@link Put#contentSeqNo}.
  *   <li>{@code _source}: binary doc values with the format version, the document version, the id, the
  *       {@linkplain ExternalVersionCodec external version} and the source, so that a hit costs one uncompressed read.
  *       A CRC-32C follows, because Lucene does not verify a file's checksum on
@@ -53,14 +53,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredDocuments {
     public static final String ID_FIELD = "_id";
-    public static final String SEQ_NO_FIELD = "_seq_no";
+
+    /** The position of a document's last write that was no attribute update. It ends every index sort. */
+    public static final String CONTENT_SEQ_NO_FIELD = "_seq_no";
+
+    /** The position of a document's last write, which clients know as {@code _seq_no}. Only the reader of a tick has this field. */
+    public static final String UPDATE_SEQ_NO_FIELD = "_seq_no.update";
+
     public static final String SOURCE_FIELD = "_source";
     private static final byte FORMAT_VERSION = 2;
     private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
     private final LeafReader reader;
     private @Nullable TermsEnum idTerms;
-    private @Nullable NumericDocValues seqNos;
+    private @Nullable NumericDocValues contentSeqNos;
+    private @Nullable NumericDocValues updateSeqNos;
     private @Nullable BinaryDocValues sources;
 
     /** The value of the {@code _source} field. {@code source} is valid until the next read from the segment. */
@@ -73,30 +80,36 @@ public final class StoredDocuments {
     /** Returns a mutable document that can be read by id and backfilled, but has no mapped field. */
     public static List<IndexableField> createUnindexedDocument(Put put) {
         BytesRef idTerm = createIdTerm(put.id()).bytes();
-        BytesRef id = new BytesRef(put.id());
-        int idLength = id.length;
-        BytesRef distance = encodeVersionDistance(put);
-        ByteBuffer stored = ByteBuffer.allocate(
-                        HEADER_BYTES + idLength + distance.length + put.source().length + Integer.BYTES)
-                .put(ExternalVersionCodec.addCode(FORMAT_VERSION, put.version(), put.externalVersion()))
-                .putLong(put.version())
-                .putInt(idLength)
-                .put(id.bytes, 0, idLength)
-                .put(distance.bytes, 0, distance.length)
-                .put(put.source());
-        stored.putInt(computeChecksum(stored.array(), 0, stored.position(), put.seqNo()));
+        Content content = new Content(put.id(), put.version(), put.externalVersion(), new BytesRef(put.source()));
         List<IndexableField> document = new ArrayList<>(16);
         document.add(new StringField(ID_FIELD, idTerm, Field.Store.NO));
-        document.add(new NumericDocValuesField(SEQ_NO_FIELD, put.seqNo()));
-        document.add(new BinaryDocValuesField(SOURCE_FIELD, new BytesRef(stored.array())));
+        document.add(new NumericDocValuesField(CONTENT_SEQ_NO_FIELD, put.contentSeqNo()));
+        document.add(new BinaryDocValuesField(SOURCE_FIELD, encodeContent(content, put.contentSeqNo())));
         return document;
     }
 
-    private static BytesRef encodeVersionDistance(Put put) {
+    /** Returns the value of the {@code _source} field. */
+    public static BytesRef encodeContent(Content content, long contentSeqNo) {
+        BytesRef id = new BytesRef(content.id());
+        BytesRef distance = encodeVersionDistance(content);
+        BytesRef source = content.source();
+        ByteBuffer stored = ByteBuffer.allocate(
+                        HEADER_BYTES + id.length + distance.length + source.length + Integer.BYTES)
+                .put(ExternalVersionCodec.addCode(FORMAT_VERSION, content.version(), content.externalVersion()))
+                .putLong(content.version())
+                .putInt(id.length)
+                .put(id.bytes, 0, id.length)
+                .put(distance.bytes, 0, distance.length)
+                .put(source.bytes, source.offset, source.length);
+        stored.putInt(computeChecksum(stored.array(), 0, stored.position(), contentSeqNo));
+        return new BytesRef(stored.array());
+    }
+
+    private static BytesRef encodeVersionDistance(Content content) {
         byte[] bytes = new byte[ExternalVersionCodec.MAX_DISTANCE_BYTES];
         ByteArrayDataOutput output = new ByteArrayDataOutput(bytes);
         try {
-            ExternalVersionCodec.writeDistance(output, put.version(), put.externalVersion());
+            ExternalVersionCodec.writeDistance(output, content.version(), content.externalVersion());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -178,45 +191,58 @@ public final class StoredDocuments {
     }
 
     /** Reads documents in any order; ascending order is the fastest. */
-    public long readSeqNo(int docId) throws IOException {
-        if (seqNos == null || seqNos.docID() > docId) {
-            seqNos = DocValues.getNumeric(reader, SEQ_NO_FIELD);
+    public long readContentSeqNo(int docId) throws IOException {
+        if (contentSeqNos == null || contentSeqNos.docID() > docId) {
+            contentSeqNos = DocValues.getNumeric(reader, CONTENT_SEQ_NO_FIELD);
         }
-        if (!seqNos.advanceExact(docId)) {
-            throw new CorruptIndexException("document " + docId + " has no " + SEQ_NO_FIELD, reader.toString());
+        if (!contentSeqNos.advanceExact(docId)) {
+            throw new CorruptIndexException("document " + docId + " has no " + CONTENT_SEQ_NO_FIELD, reader.toString());
         }
-        return seqNos.longValue();
+        return contentSeqNos.longValue();
+    }
+
+    /** Reads documents in any order. A plain Lucene segment has no updates, so both of its positions are equal. */
+    public long readUpdateSeqNo(int docId) throws IOException {
+        if (updateSeqNos == null || updateSeqNos.docID() > docId) {
+            updateSeqNos = DocValues.getNumeric(reader, UPDATE_SEQ_NO_FIELD);
+        }
+        return updateSeqNos.advanceExact(docId) ? updateSeqNos.longValue() : readContentSeqNo(docId);
     }
 
     /** Reads documents in any order; ascending order is the fastest. */
     public Put readPut(int docId, long indexId) throws IOException {
-        long seqNo = readSeqNo(docId);
-        Content content = readContent(docId, seqNo);
+        long contentSeqNo = readContentSeqNo(docId);
+        Content content = readContent(docId, contentSeqNo);
         return new Put(
-                seqNo,
+                readUpdateSeqNo(docId),
                 indexId,
                 content.id(),
                 content.version(),
                 content.externalVersion(),
+                contentSeqNo,
                 BytesRef.deepCopyOf(content.source()).bytes);
     }
 
-    /** Reads documents in any order. {@code seqNo} is the document's. */
-    public Content readContent(int docId, long seqNo) throws IOException {
+    /** Reads documents in any order. {@code contentSeqNo} is the document's. */
+    public Content readContent(int docId, long contentSeqNo) throws IOException {
         if (sources == null || sources.docID() > docId) {
             sources = DocValues.getBinary(reader, SOURCE_FIELD);
         }
-        return readContent(sources, docId, seqNo);
+        return readContent(sources, docId, contentSeqNo);
     }
 
     /** Reads from {@code values}, which are this segment's of {@link #SOURCE_FIELD}. */
-    public Content readContent(BinaryDocValues values, int docId, long seqNo) throws IOException {
-        BytesRef value = values.advanceExact(docId) ? values.binaryValue() : new BytesRef();
+    public Content readContent(BinaryDocValues values, int docId, long contentSeqNo) throws IOException {
+        return decodeContent(values.advanceExact(docId) ? values.binaryValue() : new BytesRef(), docId, contentSeqNo);
+    }
+
+    /** Verifies and decodes the {@code _source} value of {@code docId}. */
+    public Content decodeContent(BytesRef value, int docId, long contentSeqNo) throws IOException {
         ByteBuffer stored = ByteBuffer.wrap(value.bytes, value.offset, value.length);
         int contentLength = value.length - Integer.BYTES;
         if (contentLength < HEADER_BYTES
                 || stored.getInt(value.offset + contentLength)
-                        != computeChecksum(value.bytes, value.offset, contentLength, seqNo)
+                        != computeChecksum(value.bytes, value.offset, contentLength, contentSeqNo)
                 || ExternalVersionCodec.removeCode(stored.get(value.offset)) != FORMAT_VERSION) {
             throw new CorruptIndexException(
                     "document " + docId + " has no valid " + SOURCE_FIELD + " of format version " + FORMAT_VERSION,
@@ -238,7 +264,7 @@ public final class StoredDocuments {
                 new BytesRef(value.bytes, input.getPosition(), endOffset - input.getPosition()));
     }
 
-    private static int computeChecksum(byte[] bytes, int offset, int length, long seqNo) {
-        return (int) Checksums.computeCrc32c(bytes, offset, length) ^ Long.hashCode(seqNo);
+    private static int computeChecksum(byte[] bytes, int offset, int length, long contentSeqNo) {
+        return (int) Checksums.computeCrc32c(bytes, offset, length) ^ Long.hashCode(contentSeqNo);
     }
 }

@@ -48,10 +48,10 @@ public final class HitAddresses {
     private static boolean hasSeqNo(Segment segment, int docId, long seqNo) {
         return docId < segment.data().getMaxDoc()
                 && ShardReadException.readShard(segment.view().getShard(), () -> {
-                    HeapColumn column = segment.data().findColumn(StoredDocuments.SEQ_NO_FIELD);
+                    HeapColumn column = segment.data().findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
                     return seqNo
                             == (column == null
-                                    ? new StoredDocuments(segment.data().getReader()).readSeqNo(docId)
+                                    ? new StoredDocuments(segment.data().getReader()).readContentSeqNo(docId)
                                     : column.readValue(docId, 0));
                 });
     }

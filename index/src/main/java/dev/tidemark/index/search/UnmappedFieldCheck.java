@@ -190,7 +190,7 @@ record UnmappedFieldCheck(List<ShardView> views, boolean hasPendingMappingFilter
     private static @Nullable String findSourcePath(StoredDocuments documents, int docId, Schema schema, String prefix)
             throws IOException {
         for (String path : schema.listUnmappedPaths(
-                documents.readContent(docId, documents.readSeqNo(docId)).source())) {
+                documents.readContent(docId, documents.readContentSeqNo(docId)).source())) {
             if (path.startsWith(prefix) || path.equals(UnmappedPaths.ANY_PATH) || prefix.startsWith(path + ".")) {
                 return path;
             }

@@ -43,7 +43,7 @@ class CompressedSourceFormatTest {
     private Path writeIndex(Directory directory, int firstSourceWordCount) throws IOException {
         IndexWriterConfig config = new IndexWriterConfig()
                 .setCodec(new MergeCodec(new CompressedSourceFormat(1000)))
-                .setIndexSort(new Sort(new SortField(StoredDocuments.SEQ_NO_FIELD, SortField.Type.LONG, true)))
+                .setIndexSort(new Sort(new SortField(StoredDocuments.CONTENT_SEQ_NO_FIELD, SortField.Type.LONG, true)))
                 .setMaxBufferedDocs(1400);
         try (IndexWriter writer = new IndexWriter(directory, config)) {
             for (int i = 0; i < DOC_COUNT; i++) {

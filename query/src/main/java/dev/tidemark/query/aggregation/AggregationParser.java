@@ -131,7 +131,7 @@ public final class AggregationParser {
     private Aggregation parseCount(String name, JsonObjectReader parameters, int sampleSize) {
         if (parameters.getString("field").equals(StoredDocuments.ID_FIELD)) {
             // Each live document has one sequence number of its own.
-            return new CountAggregation(name, StoredDocuments.SEQ_NO_FIELD, false, null, sampleSize);
+            return new CountAggregation(name, StoredDocuments.CONTENT_SEQ_NO_FIELD, false, null, sampleSize);
         }
         FieldMapping field = schema.resolveField(parameters.getString("field"));
         if (field == null || (field instanceof KeywordMapping && field.hasDocValues())) {

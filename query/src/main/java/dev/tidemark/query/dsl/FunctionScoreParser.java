@@ -124,8 +124,9 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
 
     private ValueFunction parseRandomScore(JsonObjectReader reader) {
         String seed = reader.findString("seed");
-        String name = reader.getString("field", seed == null ? StoredDocuments.SEQ_NO_FIELD : StoredDocuments.ID_FIELD);
-        boolean numeric = name.equals(StoredDocuments.SEQ_NO_FIELD)
+        String name = reader.getString(
+                "field", seed == null ? StoredDocuments.CONTENT_SEQ_NO_FIELD : StoredDocuments.ID_FIELD);
+        boolean numeric = name.equals(StoredDocuments.CONTENT_SEQ_NO_FIELD)
                 || !(name.equals(StoredDocuments.ID_FIELD) || resolveField(name) instanceof KeywordMapping);
         return new RandomScore(name, numeric, seed == null ? nowMillis : HashRange.hashId(seed));
     }

@@ -45,8 +45,9 @@ public record RandomScore(String fieldName, boolean numeric, long seed) implemen
         }
         if (fieldName.equals(StoredDocuments.ID_FIELD)) {
             StoredDocuments documents = new StoredDocuments(reader);
-            return docId -> computeValue(HashRange.hashId(
-                    documents.readContent(docId, documents.readSeqNo(docId)).id()));
+            return docId -> computeValue(HashRange.hashId(documents
+                    .readContent(docId, documents.readContentSeqNo(docId))
+                    .id()));
         }
         SortedSetDocValues values = DocValues.getSortedSet(reader, fieldName);
         return docId -> values.advanceExact(docId)

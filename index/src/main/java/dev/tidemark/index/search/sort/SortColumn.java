@@ -170,13 +170,15 @@ public sealed interface SortColumn
     record SeqNo(boolean descending) implements SortColumn {
         @Override
         public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
-            HeapColumn column = segment.findColumn(StoredDocuments.SEQ_NO_FIELD);
-            return column == null ? new StoredDocuments(segment.getReader())::readSeqNo : new ColumnReader(column, 0);
+            HeapColumn column = segment.findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
+            return column == null
+                    ? new StoredDocuments(segment.getReader())::readContentSeqNo
+                    : new ColumnReader(column, 0);
         }
 
         @Override
         public Query createFilter(@Nullable Object lowest, @Nullable Object highest) {
-            return new ColumnQuery(createRange(StoredDocuments.SEQ_NO_FIELD, lowest, highest), false);
+            return new ColumnQuery(createRange(StoredDocuments.CONTENT_SEQ_NO_FIELD, lowest, highest), false);
         }
 
         @Override

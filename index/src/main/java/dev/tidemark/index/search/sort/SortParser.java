@@ -69,7 +69,7 @@ public final class SortParser {
     private SortColumn parseColumn(String name, boolean descending, JsonObjectReader options) {
         SortColumn column = switch (name) {
             case "_score" -> new SortColumn.Score(descending);
-            case "_doc", "_shard_doc", StoredDocuments.SEQ_NO_FIELD -> new SortColumn.SeqNo(descending);
+            case "_doc", "_shard_doc", StoredDocuments.CONTENT_SEQ_NO_FIELD -> new SortColumn.SeqNo(descending);
             case StoredDocuments.ID_FIELD -> new TermColumn(name, false, descending, false, TermColumn.MISSING_HIGHEST);
             case "_geo_distance" -> parseDistanceColumn(options, descending);
             default -> parseFieldColumn(name, options, descending);

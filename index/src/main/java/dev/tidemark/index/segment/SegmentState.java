@@ -1,0 +1,217 @@
+package dev.tidemark.index.segment;
+
+import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.index.updates.SegmentUpdates;
+import dev.tidemark.mapping.StoredDocuments;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** One segment at one tick. Only the versions of its derived indexes come and go. Thread-safe. */
+public final class SegmentState {
+    private final SegmentContent content;
+    private final @Nullable FixedBitSet liveDocs;
+    private final int liveCount;
+    private final @Nullable SegmentUpdates updates;
+    private final SegmentHistory history;
+    private final StateKey key;
+    private final TickReader reader;
+    private final Map<DerivedIndex.Key<?>, Object> versions = new ConcurrentHashMap<>();
+
+    private SegmentState(
+            SegmentContent content,
+            @Nullable FixedBitSet liveDocs,
+            int liveCount,
+            @Nullable SegmentUpdates updates,
+            SegmentHistory history) {
+        this.content = content;
+        this.liveDocs = liveCount == content.getMaxDoc() ? null : Objects.requireNonNull(liveDocs);
+        this.liveCount = liveCount;
+        this.updates = updates;
+        this.history = history;
+        key = history.getNewestKey();
+        reader = new TickReader(this);
+    }
+
+    /**
+     * Returns a state that is comparable with no existing one.
+     *
+     * @param liveDocs has one bit per document, and is not modified afterwards; may be null if all documents are live
+     * @param updates null if no document has an entry
+     */
+    public static SegmentState createInitial(
+            SegmentContent content, @Nullable FixedBitSet liveDocs, int liveCount, @Nullable SegmentUpdates updates) {
+        return new SegmentState(content, liveDocs, liveCount, updates, new SegmentHistory(content.getMaxDoc()));
+    }
+
+    /**
+     * Returns the state after {@code changes}. This state must be its segment's newest. {@code newContent} may be of a newer
+     * reader of the same segment; the other parameters are those of {@link #createInitial}.
+     */
+    public SegmentState createNext(
+            SegmentContent newContent,
+            @Nullable FixedBitSet newLiveDocs,
+            int newLiveCount,
+            @Nullable SegmentUpdates newUpdates,
+            TickChanges changes) {
+        if (key.isBefore(history.getNewestKey()) || !newContent.getKey().equals(content.getKey())) {
+            throw new IllegalStateException(
+                    "state " + key.stateNumber + " is not the newest of " + newContent.getBaseReader());
+        }
+        if (newContent.getMaxDoc() != content.getMaxDoc()) {
+            return createInitial(newContent, newLiveDocs, newLiveCount, newUpdates);
+        }
+        if (changes.deletedDocIds().length != liveCount - newLiveCount) {
+            throw new IllegalArgumentException("changes has " + changes.deletedDocIds().length
+                    + " deletedDocIds, but liveCount fell from " + liveCount + " to " + newLiveCount);
+        }
+        history.appendChanges(changes);
+        return new SegmentState(newContent, newLiveDocs, newLiveCount, newUpdates, history);
+    }
+
+    /** Returns the state whose reader {@code segment} is or wraps. For a plain segment, it creates one without updates. */
+    public static SegmentState resolveState(LeafReader segment) {
+        for (LeafReader reader = segment; reader instanceof FilterLeafReader filter; reader = filter.getDelegate()) {
+            if (reader instanceof TickReader tickReader) {
+                return tickReader.getState();
+            }
+        }
+        Bits liveDocs = segment.getLiveDocs();
+        return createInitial(
+                new SegmentContent(segment), liveDocs == null ? null : copyBits(liveDocs), segment.numDocs(), null);
+    }
+
+    private static FixedBitSet copyBits(Bits bits) {
+        FixedBitSet copy = new FixedBitSet(bits.length());
+        copy.set(0, bits.length());
+        bits.applyMask(copy, 0);
+        return copy;
+    }
+
+    public SegmentContent getContent() {
+        return content;
+    }
+
+    /** Returns the reader with this state's deletions and updates. It does not own the segment. */
+    public LeafReader getReader() {
+        return reader;
+    }
+
+    public int getLiveCount() {
+        return liveCount;
+    }
+
+    /** Returns null if no document is deleted. The caller must not modify the result. */
+    public @Nullable FixedBitSet getLiveDocs() {
+        return liveDocs;
+    }
+
+    /** Returns the words of {@link #getLiveDocs}. */
+    public long @Nullable [] getLiveWords() {
+        return liveDocs == null ? null : liveDocs.getBits();
+    }
+
+    /** Returns null if no document has an entry. */
+    public @Nullable SegmentUpdates getUpdates() {
+        return updates;
+    }
+
+    /** Returns the attributes whose values may differ from the stored ones. */
+    public Set<String> getUpdatedFieldNames() {
+        return updates == null ? Set.of() : updates.getFieldNames();
+    }
+
+    /** {@code fieldName} may also be {@link StoredDocuments#UPDATE_SEQ_NO_FIELD}, which every update changes. */
+    public boolean hasUpdates(String fieldName) {
+        return updates != null
+                && (updates.getFieldNames().contains(fieldName)
+                        || fieldName.equals(StoredDocuments.UPDATE_SEQ_NO_FIELD));
+    }
+
+    /** Deleted documents may be among the result's. */
+    public DocIdSetIterator iterateUpdatedDocuments() throws IOException {
+        return updates == null ? DocIdSetIterator.empty() : updates.iterateDocuments();
+    }
+
+    /** Returns {@link MemoryReader#findDenseValues}, or null for a disk segment or a field with updates. */
+    public MemoryReader.@Nullable DenseValues findDenseValues(String fieldName) {
+        return content.getBaseReader() instanceof MemoryReader memory && !hasUpdates(fieldName)
+                ? memory.findDenseValues(fieldName)
+                : null;
+    }
+
+    public StateKey getKey() {
+        return key;
+    }
+
+    /** Compares the live documents, and the doc values of {@code fieldNames}. The cost is that of sorting the changes. */
+    public Difference compareWith(StateKey earlier, Collection<String> fieldNames) {
+        if (earlier.lineageId != key.lineageId) {
+            return new Difference.Unknown();
+        }
+        if (earlier.deletionCount == key.deletionCount && hasSameValues(earlier, fieldNames)) {
+            return new Difference.Unchanged();
+        }
+        ChangeLog.Changes deletions = earlier.isBefore(key) ? history.copyDeletions(earlier, key) : null;
+        if (deletions == null) {
+            return new Difference.Unknown();
+        }
+        Map<String, ChangeLog.Changes> changesByField = new HashMap<>();
+        for (String fieldName : fieldNames) {
+            if (earlier.getUpdateCount(fieldName) != key.getUpdateCount(fieldName)) {
+                ChangeLog.Changes changes = history.copyUpdates(fieldName, earlier, key);
+                if (changes == null) {
+                    return new Difference.Unknown();
+                }
+                changesByField.put(fieldName, changes);
+            }
+        }
+        int[] deletedDocIds = deletions.docIds();
+        Arrays.sort(deletedDocIds);
+        if (changesByField.isEmpty()) {
+            return new Difference.Changed(deletedDocIds, new int[0], this);
+        }
+        int[] updatedDocIds = changesByField.values().stream()
+                .flatMapToInt(changes -> Arrays.stream(changes.docIds()))
+                .filter(docId -> liveDocs == null || liveDocs.get(docId))
+                .sorted()
+                .distinct()
+                .toArray();
+        SegmentUpdates reverted = new RevertedUpdates(Objects.requireNonNull(updates), changesByField);
+        return new Difference.Changed(
+                deletedDocIds, updatedDocIds, createInitial(content, liveDocs, liveCount, reverted));
+    }
+
+    private boolean hasSameValues(StateKey other, Collection<String> fieldNames) {
+        for (String fieldName : fieldNames) {
+            if (other.getUpdateCount(fieldName) != key.getUpdateCount(fieldName)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns null if the derived index has no version for this state, or if that has expired. */
+    public <V> @Nullable V findVersion(DerivedIndex.Key<V> indexKey) {
+        return indexKey.versionClass().cast(versions.get(indexKey));
+    }
+
+    public <V> void putVersion(DerivedIndex.Key<V> indexKey, V version) {
+        versions.put(indexKey, version);
+    }
+
+    public void removeVersion(DerivedIndex.Key<?> indexKey) {
+        versions.remove(indexKey);
+    }
+}
