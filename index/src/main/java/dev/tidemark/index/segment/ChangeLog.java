@@ -62,12 +62,19 @@ final class ChangeLog {
     /** Returns a copy of the changes from {@code start} to below {@code end}, or null if the first has been dropped. */
     @Nullable
     Changes copyChanges(long start, long end) {
-        Window current = window;
-        if (start < current.startPosition() && start < end) {
+        if (end - start > (long) maxChunkCount * CHUNK_SIZE) {
             return null;
         }
-        int count = (int) (end - start);
-        Changes copy = allocateChanges(count);
+        Changes copy = allocateChanges((int) (end - start));
+        return readChanges(start, (int) (end - start), copy) ? copy : null;
+    }
+
+    /** Copies {@code count} changes from {@code start} on into {@code copy}. Returns false if the first has been dropped. */
+    boolean readChanges(long start, int count, Changes copy) {
+        Window current = window;
+        if (start < current.startPosition() && count > 0) {
+            return false;
+        }
         for (int copiedCount = 0; copiedCount < count; ) {
             int index = (int) (start - current.startPosition()) + copiedCount;
             Changes chunk = current.chunks()[index / CHUNK_SIZE];
@@ -79,6 +86,6 @@ final class ChangeLog {
             }
             copiedCount += length;
         }
-        return copy;
+        return true;
     }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,12 @@ final class SegmentHistory {
     /** Returns null if the log no longer reaches back to {@code earlier}. */
     ChangeLog.@Nullable Changes copyDeletions(StateKey earlier, StateKey later) {
         return deletions.copyChanges(earlier.deletionCount, later.deletionCount);
+    }
+
+    /** Copies the last {@code count} deletions of {@code state} into {@code docIds}, unless the log lacks them. */
+    boolean readLastDeletions(StateKey state, int count, int[] docIds) {
+        return deletions.readChanges(
+                state.deletionCount - count, count, new ChangeLog.Changes(docIds, LongsRef.EMPTY_LONGS));
     }
 
     /** Returns null if the log no longer reaches back to {@code earlier}, and for the {@code seq_no}, which has none. */

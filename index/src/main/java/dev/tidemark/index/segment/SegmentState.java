@@ -193,6 +193,14 @@ public final class SegmentState {
                 deletedDocIds, updatedDocIds, createInitial(content, liveDocs, liveCount, reverted));
     }
 
+    /**
+     * Copies into {@code docIds}, oldest first, the documents that were deleted since a state of this lineage had {@code
+     * earlierDeletedCount} deleted ones, which is at most this state's count. Returns false if the log lacks them.
+     */
+    public boolean readDeletions(int earlierDeletedCount, int[] docIds) {
+        return history.readLastDeletions(key, reader.numDeletedDocs() - earlierDeletedCount, docIds);
+    }
+
     private boolean hasSameValues(StateKey other, Collection<String> fieldNames) {
         for (String fieldName : fieldNames) {
             if (other.getUpdateCount(fieldName) != key.getUpdateCount(fieldName)) {
