@@ -14,7 +14,7 @@ if [[ $1 == build ]]; then
     [[ -f $output_directory/lib/$name-$version.jar ]] ||
       mvn -q dependency:copy -Dartifact="$artifact" -DoutputDirectory="$output_directory/lib"
   done
-  javac --add-modules jdk.incubator.vector -cp "$libraries" -d "$output_directory/classes" rows/*.java experiment/*.java
+  javac --add-modules jdk.incubator.vector -cp "$libraries" -d "$output_directory/classes" ../../index/src/main/java/dev/tidemark/index/rows/*.java experiment/*.java
   javac -cp "$output_directory/classes:$libraries" -d "$output_directory/pages" copy-on-write/*.java
   exit
 fi

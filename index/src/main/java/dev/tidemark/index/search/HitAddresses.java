@@ -1,7 +1,7 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
 import dev.tidemark.mapping.StoredDocuments;
@@ -48,7 +48,7 @@ public final class HitAddresses {
     private static boolean hasSeqNo(Segment segment, int docId, long seqNo) {
         return docId < segment.data().getMaxDoc()
                 && ShardReadException.readShard(segment.view().getShard(), () -> {
-                    HeapColumn column = segment.data().findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
+                    Column column = segment.data().findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
                     return seqNo
                             == (column == null
                                     ? new StoredDocuments(segment.data().getReader()).readContentSeqNo(docId)

@@ -190,16 +190,13 @@ final class ClusterLauncher {
 
     private static List<String> listNodeOptions(LocalClusterSpec spec) {
         List<String> options = new ArrayList<>(COMMON_JAVA_OPTIONS);
-        options.addAll(List.of("-Xmx" + spec.heap(), "-XX:+UseCompactObjectHeaders"));
+        options.addAll(
+                List.of("-Xmx" + spec.heap(), "-XX:+UseCompactObjectHeaders", "--add-modules=jdk.incubator.vector"));
         // The optimizing compiler of 15 JVMs would take a small machine's CPU for minutes.
         options.addAll(
                 isCpuConstrained(spec)
                         ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:MetaspaceSize=256m")
-                        : List.of(
-                                "-XX:+UseG1GC",
-                                "-XX:MaxGCPauseMillis=30",
-                                "-XX:+UseTransparentHugePages",
-                                "--add-modules=jdk.incubator.vector"));
+                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "-XX:+UseTransparentHugePages"));
         options.addAll(spec.javaOptions());
         String userOptions =
                 System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();

@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.query.aggregation.DateHistogramAggregation;
 import java.io.IOException;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ record DateHistogramKeySource(DateHistogramAggregation histogram, RoundingCache 
     public KeyReader openSegment(CachedSegment segment) throws IOException {
         ValueReader reader = ValueReader.openReader(histogram.getInput(), segment);
         if (reader.isSingleValued() && !histogram.hasHardBounds()) {
-            HeapColumn column = reader.getColumn();
+            Column column = reader.getColumn();
             return (docIds, count, keys) -> {
                 if (column != null && column.isMonotonic() && tryFillKeys(column, docIds, count, keys)) {
                     return;
@@ -39,7 +39,7 @@ record DateHistogramKeySource(DateHistogramAggregation histogram, RoundingCache 
     }
 
     /** In a segment that is sorted by the field, a block's first and last document can show that all have one key. */
-    private boolean tryFillKeys(HeapColumn column, int[] docIds, int count, RowBlock keys) {
+    private boolean tryFillKeys(Column column, int[] docIds, int count, RowBlock keys) {
         long first = column.readValue(docIds[0], 0);
         long last = column.readValue(docIds[count - 1], 0);
         long key = cache.roundDown(first);

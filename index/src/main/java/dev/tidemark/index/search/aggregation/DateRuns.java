@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.execution.DocRange;
 import dev.tidemark.query.aggregation.DateHistogramAggregation;
 import dev.tidemark.query.aggregation.DateRounding;
@@ -38,7 +38,7 @@ final class DateRuns {
     /** Returns null unless {@code range} has long runs. A key can occur several times in the result. */
     @Nullable
     SegmentResult countLiveDocuments(DocRange range) throws IOException {
-        HeapColumn column = ValueReader.openReader(input, range.segment()).getColumn();
+        Column column = ValueReader.openReader(input, range.segment()).getColumn();
         if (column == null || !column.isMonotonic()) {
             return null;
         }

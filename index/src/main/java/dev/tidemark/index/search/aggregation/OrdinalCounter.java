@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.paths.Column;
 import java.io.IOException;
 import java.util.List;
 
@@ -14,13 +14,13 @@ final class OrdinalCounter {
         void convertOrdinals(long[] ordinals, int count) throws IOException;
     }
 
-    private final HeapColumn column;
+    private final Column column;
     private final OrdinalConverter converter;
 
     /** Element 0 is for documents without a value. */
     private final int[] counts;
 
-    OrdinalCounter(HeapColumn column, int termCount, OrdinalConverter converter) {
+    OrdinalCounter(Column column, int termCount, OrdinalConverter converter) {
         this.column = column;
         this.converter = converter;
         counts = new int[termCount + 1];

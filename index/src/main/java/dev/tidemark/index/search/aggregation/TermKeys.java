@@ -3,8 +3,8 @@ package dev.tidemark.index.search.aggregation;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.query.aggregation.TermList;
 import dev.tidemark.query.aggregation.TermPool;
 import java.io.IOException;
@@ -85,7 +85,7 @@ final class TermKeys implements KeySource {
         ValueReader reader = new ValueReader(segment, fieldName, true, missingKey == null ? null : MISSING_ORDINAL);
         Dictionary dictionary = new Dictionary(segment.getReader());
         if (reader.isSingleValued()) {
-            HeapColumn column = reader.getColumn();
+            Column column = reader.getColumn();
             return new KeyReader() {
                 @Override
                 public void readKeys(int[] docIds, int count, RowBlock keys) throws IOException {

@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.mapping.NumericType;
 import dev.tidemark.query.aggregation.NumericValues;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * ids must not decrease between calls. Not thread-safe.
  */
 final class ValueReader {
-    private final @Nullable HeapColumn column;
+    private final @Nullable Column column;
     private final SortedNumericDocValues numbers;
     private final @Nullable SortedSetDocValues ordinals;
     private final boolean singleValued;
@@ -53,7 +53,7 @@ final class ValueReader {
     }
 
     @Nullable
-    HeapColumn getColumn() {
+    Column getColumn() {
         return column;
     }
 

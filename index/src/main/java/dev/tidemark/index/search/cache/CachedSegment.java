@@ -1,6 +1,9 @@
 package dev.tidemark.index.search.cache;
 
 import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.PathKey;
+import dev.tidemark.index.paths.PathVersion;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.Objects;
@@ -94,13 +97,26 @@ public final class CachedSegment {
     }
 
     /** Returns the copy of a numeric field's values, or of a keyword field's ordinals. */
-    public @Nullable HeapColumn findColumn(String fieldName) throws IOException {
+    public @Nullable Column findColumn(String fieldName) throws IOException {
         if (memory != null) {
             MemoryReader.DenseValues values = memory.findDenseValues(fieldName);
-            return values == null ? null : HeapColumn.wrapValues(values, maxDoc);
+            return values == null
+                    ? null
+                    : Column.wrapValues(values.values(), values.minimum(), values.maximum(), maxDoc);
         }
-        return (HeapColumn) shard.findCopy(this, fieldName, CopyKind.COLUMN);
+        return shard.findCopy(this, fieldName, CopyKind.COLUMN) instanceof HeapColumn copy ? copy.column() : null;
     }
+
+    /**
+     * Returns the packed rows and their copies, if any. Two calls may return different layouts, so a search must not
+     * combine the codecs of one result with the words of another.
+     */
+    public @Nullable PathVersion findPaths() {
+        return null;
+    }
+
+    /** Records that {@code path} has saved this search {@code savedNanos} in this segment, or would have. */
+    public void addCredit(PathKey path, long savedNanos) {}
 
     public @Nullable CachedPostings findPostings(String fieldName) throws IOException {
         return (CachedPostings) shard.findCopy(this, fieldName, CopyKind.POSTINGS);

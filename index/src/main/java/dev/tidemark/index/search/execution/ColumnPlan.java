@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.cache.ValueIndex;
 import dev.tidemark.query.dsl.ColumnCondition;
 import dev.tidemark.query.dsl.GeoArea;
@@ -57,7 +57,7 @@ final class ColumnPlan extends Plan {
     @Nullable
     Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
         CachedSegment segment = range.segment();
-        HeapColumn column = segment.findColumn(condition.fieldName());
+        Column column = segment.findColumn(condition.fieldName());
         if (column != null && condition instanceof NumericRange(String _, long lowest, long highest)) {
             int[] interval = column.findInterval(lowest, highest, leadCost > MIN_COST_FOR_SEARCH);
             if (interval != null) {
@@ -114,10 +114,10 @@ final class ColumnPlan extends Plan {
 
     private final class ColumnMatcher extends Matcher {
         private final CachedSegment segment;
-        private final @Nullable HeapColumn column;
+        private final @Nullable Column column;
         private @Nullable SortedNumericDocValues docValues;
 
-        ColumnMatcher(CachedSegment segment, @Nullable HeapColumn column, long cost) {
+        ColumnMatcher(CachedSegment segment, @Nullable Column column, long cost) {
             super(ColumnPlan.this.workspace, cost);
             this.segment = segment;
             this.column = column;

@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.query.dsl.FunctionScoreQuery.ScoreFunction;
 import dev.tidemark.query.dsl.ScoreFormula;
 import dev.tidemark.query.dsl.ValueFunction;
@@ -21,7 +21,7 @@ final class FunctionEvaluator {
     private record SegmentFunction(
             ScoreFunction definition,
             @Nullable Matcher filter,
-            @Nullable HeapColumn column,
+            @Nullable Column column,
             ValueFunction.@Nullable SegmentValues uncachedValues) {}
 
     FunctionEvaluator(
@@ -37,7 +37,7 @@ final class FunctionEvaluator {
             Plan filter = filters.get(i);
             Matcher matcher = filter == null ? null : filter.openMatcher(DocRange.ofSegment(segment), 0, 0);
             ValueFunction values = definitions.get(i).values();
-            HeapColumn column = values == null ? null : FunctionPlan.findColumn(values, segment);
+            Column column = values == null ? null : FunctionPlan.findColumn(values, segment);
             if (filter == null || matcher != null) {
                 functions.add(new SegmentFunction(
                         definitions.get(i),

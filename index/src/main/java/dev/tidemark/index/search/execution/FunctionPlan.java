@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.query.dsl.FunctionScoreQuery;
 import dev.tidemark.query.dsl.FunctionScoreQuery.ScoreFunction;
 import dev.tidemark.query.dsl.ScoreFormula;
@@ -143,7 +143,7 @@ final class FunctionPlan extends Plan {
         if (function == null) {
             return 1;
         }
-        HeapColumn column = findColumn(function, range.segment());
+        Column column = findColumn(function, range.segment());
         if (column == null) {
             return Double.POSITIVE_INFINITY;
         }
@@ -157,7 +157,7 @@ final class FunctionPlan extends Plan {
         }
     }
 
-    static @Nullable HeapColumn findColumn(ValueFunction function, CachedSegment segment) throws IOException {
+    static @Nullable Column findColumn(ValueFunction function, CachedSegment segment) throws IOException {
         String fieldName = function.findFieldName();
         return fieldName == null ? null : segment.findColumn(fieldName);
     }

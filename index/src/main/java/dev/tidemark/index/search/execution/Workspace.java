@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.execution;
 
-import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.ImpactTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,8 +67,8 @@ public final class Workspace {
         }
     }
 
-    /** Calls {@link HeapColumn#retainRange} with an array of this workspace. */
-    public int retainRange(HeapColumn column, int[] docIds, int count, long lowest, long highest) {
+    /** Calls {@link Column#retainRange} with an array of this workspace. */
+    public int retainRange(Column column, int[] docIds, int count, long lowest, long highest) {
         int retainedCount = column.retainRange(docIds, count, lowest, highest, longs.acquireElement());
         longs.releaseElement();
         return retainedCount;

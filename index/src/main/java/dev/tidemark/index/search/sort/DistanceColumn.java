@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.sort;
 
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.mapping.GeoPoint;
 import dev.tidemark.mapping.NumericType;
@@ -29,7 +29,7 @@ record DistanceColumn(
 
     @Override
     public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
-        HeapColumn column = origins.size() == 1 && !descending ? segment.findColumn(fieldName) : null;
+        Column column = origins.size() == 1 && !descending ? segment.findColumn(fieldName) : null;
         if (column != null) {
             return new NearestReader(this, column);
         }
@@ -88,7 +88,7 @@ record DistanceColumn(
     }
 
     /** For an ascending sort with one origin. It skips the points whose latitude alone is too far away. */
-    private record NearestReader(DistanceColumn sort, HeapColumn points) implements LongReader {
+    private record NearestReader(DistanceColumn sort, Column points) implements LongReader {
         @Override
         public long readLong(int docId) {
             return NumericType.DOUBLE.encodeDouble(

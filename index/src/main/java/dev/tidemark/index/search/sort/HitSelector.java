@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.sort;
 
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.mapping.NumericType;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -85,13 +85,13 @@ public final class HitSelector {
 
     /** Returns an upper bound of the keys of the documents in {@code segment} that have a value. */
     public long findBestKey(CachedSegment segment) throws IOException {
-        HeapColumn column = capacity > 0 && keyColumn instanceof SortColumn.Numeric key
+        Column column = capacity > 0 && keyColumn instanceof SortColumn.Numeric key
                 ? segment.findColumn(key.field().getName())
                 : null;
         return column == null ? Long.MAX_VALUE : getBestKey(column, segment);
     }
 
-    private long getBestKey(HeapColumn column, CachedSegment segment) {
+    private long getBestKey(Column column, CachedSegment segment) {
         long[] bounds = column.getBounds(0, segment.getMaxDoc());
         return Math.max(encodeKey(bounds[0]), encodeKey(bounds[1]));
     }

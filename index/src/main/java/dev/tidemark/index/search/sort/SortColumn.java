@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.sort;
 
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.mapping.NumericMapping;
 import dev.tidemark.mapping.NumericType;
@@ -80,7 +80,7 @@ public sealed interface SortColumn
     }
 
     /** A reader of a heap copy. */
-    record ColumnReader(HeapColumn column, long missingValue) implements LongReader {
+    record ColumnReader(Column column, long missingValue) implements LongReader {
         @Override
         public long readLong(int docId) {
             return column.readValue(docId, missingValue);
@@ -170,7 +170,7 @@ public sealed interface SortColumn
     record SeqNo(boolean descending) implements SortColumn {
         @Override
         public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
-            HeapColumn column = segment.findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
+            Column column = segment.findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
             return column == null
                     ? new StoredDocuments(segment.getReader())::readContentSeqNo
                     : new ColumnReader(column, 0);
@@ -196,7 +196,7 @@ public sealed interface SortColumn
     record Numeric(NumericMapping field, boolean descending, Mode mode, long missingValue) implements SortColumn {
         @Override
         public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
-            HeapColumn column = segment.findColumn(field.getName());
+            Column column = segment.findColumn(field.getName());
             if (column != null) {
                 return new ColumnReader(column, missingValue);
             }

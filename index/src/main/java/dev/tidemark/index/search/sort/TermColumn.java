@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.sort;
 
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
@@ -72,7 +72,7 @@ record TermColumn(String fieldName, boolean indexed, boolean descending, boolean
         if (!(reader instanceof OrdinalReader ordinalReader) || missingOrder <= 0) {
             return count;
         }
-        HeapColumn ordinals = segment.findColumn(fieldName);
+        Column ordinals = segment.findColumn(fieldName);
         if (ordinals == null) {
             return count;
         }

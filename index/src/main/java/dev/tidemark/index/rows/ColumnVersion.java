@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * later versions have overwritten. A version keeps the undo sets of all later ones reachable, and of no earlier one.
  * Thread-safe.
  */
-public final class ColumnVersion {
+public final class ColumnVersion implements WordReader {
     /** A span of level {@code n} covers 4^n versions, and starts at a multiple of that. */
     private static final int LEVEL_SHIFT = 2;
 
@@ -44,7 +44,19 @@ public final class ColumnVersion {
         restoreRange(readNewestNumber(), start, count, values);
     }
 
-    /** Reads the values at the first {@code count} {@code indexes}, which may be in any order. */
+    @Override
+    public long readValue(int index) {
+        long value = sharedValues.getValue(index);
+        long endNumber = readNewestNumber();
+        if (number == endNumber) {
+            return value;
+        }
+        long[] values = {value};
+        restoreRange(endNumber, index, 1, values);
+        return values[0];
+    }
+
+    @Override
     public void readValues(int[] indexes, int count, long[] values) {
         sharedValues.readValues(indexes, count, values);
         restoreValues(readNewestNumber(), indexes, count, values);

@@ -1,0 +1,9 @@
+package dev.tidemark.index.rows;
+
+/** Random access to the words of one column. */
+public interface WordReader {
+    long readValue(int index);
+
+    /** Reads the values at the first {@code count} {@code indexes}, which may be in any order. */
+    void readValues(int[] indexes, int count, long[] values);
+}
