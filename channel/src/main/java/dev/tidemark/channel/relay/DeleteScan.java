@@ -8,7 +8,7 @@ import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads the next deletes of an index from a relay's log, which holds a region's only tombstones, and with {@code includesPuts} its puts. Idempotent. */
+/** Reads the next deletes of an index from a relay's log, which holds a region's only tombstones, and with {@code includesPuts} its puts and updates. Idempotent. */
 public record DeleteScan(long indexId, long afterSeqNo, boolean includesPuts) implements Request<DeletePage> {
 
     private record BatchRecords(long lastSeqNo, List<DocumentRecord> records) {}
@@ -35,7 +35,8 @@ public record DeleteScan(long indexId, long afterSeqNo, boolean includesPuts) im
                         batches.isEmpty() ? startSeqNo : batches.getLast().lastSeqNo(),
                         log.getHeadSeqNo(),
                         collectRecords(batches, DocumentRecord.Delete.class),
-                        collectRecords(batches, DocumentRecord.Put.class))));
+                        collectRecords(batches, DocumentRecord.Put.class),
+                        collectRecords(batches, DocumentRecord.Update.class))));
         return page;
     }
 

@@ -18,12 +18,12 @@ import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.apache.lucene.util.IOConsumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -47,9 +47,7 @@ public final class IndexExport {
     private final RegionHistory region;
 
     private final long readPointSeqNo;
-    /** The last position of each id that was written after the read point. */
-    private final Map<String, Long> tailSeqNosById = new HashMap<>();
-
+    private final LogTail tail = new LogTail();
     private final ExportHeader header;
     private final long sharedBackupSeqNo;
     private final boolean backupHasIndex;
@@ -187,26 +185,75 @@ public final class IndexExport {
     /** Exports the writes that no search shows. It scans twice, because a file must have only the last row of an id. */
     private void exportTail(RelayDeletes logs, Writer output, boolean allowsGap) throws IOException {
         long afterSeqNo = Math.max(header.afterSeqNo(), readPointSeqNo);
-        long lastMissingSeqNo = logs.scanRecords(
-                afterSeqNo,
-                region.watermark(),
-                true,
-                records -> records.forEach(record -> tailSeqNosById.merge(record.id(), record.seqNo(), Math::max)));
-        logs.scanRecords(afterSeqNo, region.watermark(), true, records -> {
-            for (DocumentRecord record : records) {
-                if (record.seqNo() == tailSeqNosById.getOrDefault(record.id(), 0L)) {
-                    exportRecord(record, output);
-                }
-            }
-        });
-        if (putCount + deleteCount != tailSeqNosById.size()) {
+        long lastMissingSeqNo =
+                logs.scanRecords(afterSeqNo, region.watermark(), true, records -> records.forEach(tail::addRecord));
+        IOConsumer<DocumentRecord> rowWriter = record -> exportRecord(record, output);
+        // The put of an updated document can precede afterSeqNo.
+        long rescanAfterSeqNo = tail.listPendingUpdates().stream()
+                .mapToLong(update -> update.contentSeqNo() - 1)
+                .filter(seqNo -> seqNo >= readPointSeqNo)
+                .reduce(afterSeqNo, Math::min);
+        logs.scanRecords(
+                rescanAfterSeqNo, region.watermark(), true, records -> tail.emitLastStates(records, rowWriter));
+        if (putCount + deleteCount + tail.listPendingUpdates().size() != tail.getIdCount()) {
             throw new IOException(RELAY_FAILURE_MESSAGE);
+        }
+        exportSearchableUpdates(rowWriter);
+        if (backupHasIndex && !tail.listPendingUpdates().isEmpty()) {
+            backup.scanDocuments(
+                    header.index().id(),
+                    records -> tail.emitLastStates(
+                            records.stream()
+                                    .filter(record -> record.seqNo() <= header.afterSeqNo())
+                                    .toList(),
+                            rowWriter));
+        }
+        List<DocumentRecord.Update> lostUpdates = tail.listPendingUpdates();
+        if (!lostUpdates.isEmpty()) {
+            String gap =
+                    "the relays' logs lack the documents of " + lostUpdates.size() + " attribute updates, such as ["
+                            + lostUpdates.getFirst().id() + "], so the file lacks those updates";
+            reportGap(
+                    gap,
+                    lostUpdates.stream().mapToLong(DocumentRecord::seqNo).max().orElseThrow(),
+                    allowsGap);
         }
         if (lastMissingSeqNo > 0) {
             String gap = "the relays' logs lack records between the region's watermark " + readPointSeqNo
                     + " and seq_no " + lastMissingSeqNo + ", so the file lacks those writes and deletes";
             reportGap(gap, lastMissingSeqNo, allowsGap);
         }
+    }
+
+    /** Exports the pending updates whose documents were put by the read point. */
+    private void exportSearchableUpdates(IOConsumer<DocumentRecord> rowWriter) throws IOException {
+        List<String> ids = tail.listPendingUpdates().stream()
+                .filter(update -> update.contentSeqNo() <= readPointSeqNo)
+                .map(DocumentRecord::id)
+                .toList();
+        int pageSize = MAX_HIT_PAGE_SIZE;
+        for (int start = 0; start < ids.size(); ) {
+            List<String> page = ids.subList(start, Math.min(ids.size(), start + pageSize));
+            ObjectNode search = createSourceSearch(page.size());
+            search.putObject("query").putObject("ids").putPOJO("values", page);
+            RestResponse response = sendRead("_search", search);
+            if (exceedsLimit(response) && page.size() > 1) {
+                pageSize = page.size() / 2;
+                continue;
+            }
+            for (JsonNode hit : parseRead(response).requiredAt("/hits/hits")) {
+                rowWriter.accept(tail.applyPendingUpdate(
+                        hit.required("_id").asString(),
+                        Json.MAPPER.writeValueAsString(hit.required("_source")).getBytes(UTF_8)));
+            }
+            start += page.size();
+        }
+    }
+
+    private static ObjectNode createSourceSearch(int pageSize) {
+        ObjectNode search = Json.MAPPER.createObjectNode().put("size", pageSize).put("track_total_hits", false);
+        search.putObject("_source").put("ignore_mapping", true);
+        return search;
     }
 
     /** Fails if home may lack the records through {@code lastMissingSeqNo}, unless {@code allowsGap}. */
@@ -243,13 +290,8 @@ public final class IndexExport {
         long lastSeqNo = header.afterSeqNo();
         int pageSize = MAX_HIT_PAGE_SIZE;
         while (true) {
-            ObjectNode search = Json.MAPPER
-                    .createObjectNode()
-                    .put("size", pageSize)
-                    .put("version", true)
-                    .put("track_total_hits", false)
-                    .put("sort", "_seq_no");
-            search.putObject("_source").put("ignore_mapping", true);
+            ObjectNode search =
+                    createSourceSearch(pageSize).put("version", true).put("sort", "_seq_no");
             search.putArray("stored_fields").add("_source").add(ExternalVersion.FIELD_NAME);
             search.putArray("search_after").add(lastSeqNo);
             RestResponse response = sendRead("_search", search);
@@ -263,7 +305,7 @@ public final class IndexExport {
             }
             for (JsonNode hit : hits) {
                 lastSeqNo = hit.requiredAt("/sort/0").asLong();
-                if (!tailSeqNosById.containsKey(hit.required("_id").asString())) {
+                if (!tail.containsId(hit.required("_id").asString())) {
                     writeLine(
                             output,
                             ((ObjectNode) hit).retain("_id", "_version", ExternalVersion.FIELD_NAME, "_source"));
@@ -304,7 +346,7 @@ public final class IndexExport {
             JsonNode results = parseRead(response).required("docs");
             for (int index = 0; index < page.size(); index++) {
                 if (!results.required(index).required("found").asBoolean()
-                        && !tailSeqNosById.containsKey(page.get(index).id())) {
+                        && !tail.containsId(page.get(index).id())) {
                     ObjectNode row = Json.MAPPER
                             .createObjectNode()
                             .put("_id", page.get(index).id());

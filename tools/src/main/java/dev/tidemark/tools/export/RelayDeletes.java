@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the deletes of one index, and its puts above the read point, from the logs of a region's relays. Not thread-safe. */
+/** Reads the deletes of one index, and its puts and updates above the read point, from the logs of a region's relays. Not thread-safe. */
 final class RelayDeletes {
     static final Duration RELAY_RETRY_TIMEOUT = Duration.ofSeconds(5);
 
@@ -113,7 +113,8 @@ final class RelayDeletes {
                 return lastSeqNo;
             }
             lastMissingSeqNo = page.afterSeqNo() > seqNo ? page.afterSeqNo() : lastMissingSeqNo;
-            consumer.accept(Stream.<DocumentRecord>concat(page.deletes().stream(), page.puts().stream())
+            consumer.accept(Stream.of(page.deletes(), page.puts(), page.updates())
+                    .<DocumentRecord>flatMap(List::stream)
                     .filter(record -> record.seqNo() <= lastSeqNo)
                     .toList());
             seqNo = page.lastSeqNo();

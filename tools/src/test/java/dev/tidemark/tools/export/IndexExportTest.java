@@ -15,7 +15,10 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.AttributePatch;
+import dev.tidemark.core.record.AttributeValue;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.consensus.LogPosition;
@@ -97,6 +100,49 @@ class IndexExportTest {
     }
 
     @Test
+    void appliesTheLastUpdateToItsSourceFromTheLogOrFromASearch() throws IOException {
+        setTailRecords(
+                List.of(new DocumentRecord.Delete(19, INDEX_ID, "deleted", 3)),
+                List.of(new DocumentRecord.Put(12, INDEX_ID, "edited", 3, "{\"price\":2,\"b\":1}".getBytes(UTF_8))),
+                List.of(
+                        createUpdate(11, "edited", 6),
+                        createUpdate(13, "edited", 12),
+                        createUpdate(14, "edited", 12),
+                        createUpdate(15, "deleted", 7),
+                        createUpdate(16, "searched", 5),
+                        createUpdate(17, "searched", 5)));
+
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())).stream().skip(1))
+                .containsExactlyInAnyOrder(
+                        "{'_id':'searched','_version':17,'_source':{'price':17,'a':1}}",
+                        "{'_id':'deleted','_version':3,'_source':null}",
+                        "{'_id':'edited','_version':14,'_source':{'price':14,'b':1}}");
+    }
+
+    @Test
+    void failsIfNothingHasTheSourceOfAnUpdate() {
+        setTailRecords(List.of(), List.of(), List.of(createUpdate(13, "edited", 12)));
+
+        assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
+                .hasMessageContainingAll("1 attribute updates, such as [edited]", "--allow-missing-deletes");
+    }
+
+    private void setTailRecords(
+            List<DocumentRecord.Delete> deletes, List<DocumentRecord.Put> puts, List<DocumentRecord.Update> updates) {
+        tailPagesByRelay.put(
+                "eu-1",
+                new DeletePage(HISTORY.epochs(), READ_POINT_SEQ_NO, HEAD_SEQ_NO, HEAD_SEQ_NO, deletes, puts, updates));
+    }
+
+    /** Its version and its price equal {@code seqNo}. */
+    private static DocumentRecord.Update createUpdate(long seqNo, String id, long contentSeqNo) {
+        var patch = new AttributePatch(
+                List.of(new AttributeValue("price", 0, Long.toString(seqNo).getBytes(UTF_8))));
+        return new DocumentRecord.Update(
+                seqNo, INDEX_ID, id, seqNo, ExternalVersion.ofLastWrite(seqNo), contentSeqNo, patch);
+    }
+
+    @Test
     void fillsAGapInTheLongestLogFromAShorterRemoteLog() throws IOException {
         tailPagesByRelay.put("eu-1", createTailPage(GAP_END_SEQ_NO, HEAD_SEQ_NO, "after-gap"));
         tailPagesByRelay.put("us-1", createTailPage(READ_POINT_SEQ_NO, GAP_END_SEQ_NO, "in-gap"));
@@ -160,7 +206,8 @@ class IndexExportTest {
 
     private static DeletePage createTailPage(History history, long afterSeqNo, long headSeqNo, String deletedId) {
         var delete = new DocumentRecord.Delete(headSeqNo, INDEX_ID, deletedId, 2);
-        return new DeletePage(history.epochs(), afterSeqNo, headSeqNo, headSeqNo, List.of(delete), List.of());
+        return new DeletePage(
+                history.epochs(), afterSeqNo, headSeqNo, headSeqNo, List.of(delete), List.of(), List.of());
     }
 
     @Test
@@ -248,7 +295,14 @@ class IndexExportTest {
                 }
                 yield afterSeqNo < page.lastSeqNo()
                         ? page
-                        : new DeletePage(page.epochs(), afterSeqNo, afterSeqNo, page.headSeqNo(), List.of(), List.of());
+                        : new DeletePage(
+                                page.epochs(),
+                                afterSeqNo,
+                                afterSeqNo,
+                                page.headSeqNo(),
+                                List.of(),
+                                List.of(),
+                                List.of());
             }
             default ->
                 Map.of(
@@ -262,18 +316,27 @@ class IndexExportTest {
                                                 createHit("searched", 5),
                                                 createHit("edited", 6),
                                                 createHit("deleted", 7))
-                                        : List.of()));
+                                        : requestBody.contains("\"values\":[\"searched\"]")
+                                                ? List.of(Json.MAPPER.readTree(
+                                                        "{\"_id\":\"searched\",\"_source\":{\"price\":1,\"a\":1}}"))
+                                                : List.of()));
         };
     }
 
     private static DeletePage createLogPage(String query, long indexId, boolean hasTail) {
         if (!query.contains("after=" + READ_POINT_SEQ_NO)) {
             return new DeletePage(
-                    HISTORY.epochs(), BACKUP_SEQ_NO, READ_POINT_SEQ_NO, HEAD_SEQ_NO, List.of(), List.of());
+                    HISTORY.epochs(), BACKUP_SEQ_NO, READ_POINT_SEQ_NO, HEAD_SEQ_NO, List.of(), List.of(), List.of());
         }
         if (!hasTail) {
             return new DeletePage(
-                    HISTORY.epochs(), READ_POINT_SEQ_NO, READ_POINT_SEQ_NO, READ_POINT_SEQ_NO, List.of(), List.of());
+                    HISTORY.epochs(),
+                    READ_POINT_SEQ_NO,
+                    READ_POINT_SEQ_NO,
+                    READ_POINT_SEQ_NO,
+                    List.of(),
+                    List.of(),
+                    List.of());
         }
         return new DeletePage(
                 HISTORY.epochs(),
@@ -285,7 +348,8 @@ class IndexExportTest {
                         ? List.of()
                         : List.of(
                                 new DocumentRecord.Put(18, indexId, "edited", 2, "{\"price\":2}".getBytes(UTF_8)),
-                                new DocumentRecord.Put(20, indexId, "edited", 3, "{\"price\":3}".getBytes(UTF_8))));
+                                new DocumentRecord.Put(20, indexId, "edited", 3, "{\"price\":3}".getBytes(UTF_8))),
+                List.of());
     }
 
     private static JsonNode createHit(String id, long seqNo) {
