@@ -19,6 +19,7 @@ import org.opensearch.client.opensearch._types.HealthStatus;
 import org.opensearch.client.opensearch._types.OpenSearchException;
 import org.opensearch.client.opensearch._types.Refresh;
 import org.opensearch.client.opensearch._types.Result;
+import org.opensearch.client.opensearch._types.Script;
 import org.opensearch.client.opensearch._types.SortOrder;
 import org.opensearch.client.opensearch.core.BulkRequest;
 import org.opensearch.client.opensearch.core.SearchResponse;
@@ -99,6 +100,43 @@ class OpenSearchClientIT {
                 .isTrue();
         assertThat(client.indices().exists(exists -> exists.index("distant")).value())
                 .isFalse();
+    }
+
+    @Test
+    void incrementsAFieldByScriptsAndSearchesTheSumInEveryRegion() throws IOException {
+        OpenSearchClient home = createClient(HOME);
+        createIndex(home, "counters");
+        Script script = Script.of(builder -> builder.inline(
+                inline -> inline.source("ctx._source.price += params.step").params("step", JsonData.of(2))));
+        Listing listing = new Listing("Red wool coat", "brand", 10);
+        assertThat(home.<Listing, Listing>update(
+                                update -> update.index("counters")
+                                        .id("a")
+                                        .script(script)
+                                        .upsert(listing),
+                                Listing.class)
+                        .result())
+                .isEqualTo(Result.Created);
+        BulkRequest.Builder bulk = new BulkRequest.Builder().index("counters");
+        for (int i = 0; i < 50; i++) {
+            bulk.operations(operation ->
+                    operation.update(update -> update.id("a").script(script).retryOnConflict(3)));
+        }
+        assertThat(home.bulk(bulk.build()).errors()).isFalse();
+
+        for (String region : cluster.listRegions()) {
+            OpenSearchClient client = createClient(region);
+            client.indices().refresh(refresh -> refresh.index("counters"));
+            SearchResponse<Listing> response = client.search(
+                    search -> search.index("counters")
+                            .query(query ->
+                                    query.range(range -> range.field("price").gte(JsonData.of(110)))),
+                    Listing.class);
+            assertThat(response.hits().hits())
+                    .as(region)
+                    .extracting(Hit::source)
+                    .containsExactly(new Listing("Red wool coat", "brand", 110));
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.core.record;
 
+import dev.tidemark.core.JsonStrings;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
@@ -22,7 +23,7 @@ public record AttributeValue(String fieldName, int valueIndex, byte[] literal) {
     /** Returns the literal without the quotes and escapes of a string. */
     public String decodeText() {
         return isQuoted()
-                ? ScalarScanner.decodeString(literal, 0, literal.length)
+                ? JsonStrings.decodeString(literal, 0, literal.length)
                 : new String(literal, StandardCharsets.UTF_8);
     }
 

@@ -1,7 +1,6 @@
 package dev.tidemark.core.record;
 
-import dev.tidemark.core.Json;
-import java.nio.charset.StandardCharsets;
+import dev.tidemark.core.JsonStrings;
 import java.util.Arrays;
 
 /** Iterates over the scalar values of a well-formed JSON object, in the order of their bytes. */
@@ -95,13 +94,7 @@ final class ScalarScanner {
     }
 
     private String decodeKey(int offset) {
-        return decodeString(json, offset, findScalarEnd(json, offset) - offset);
-    }
-
-    /** Decodes the string literal at {@code offset}, whose {@code length} includes the quotes. */
-    static String decodeString(byte[] json, int offset, int length) {
-        String text = new String(json, offset + 1, length - 2, StandardCharsets.UTF_8);
-        return text.indexOf('\\') < 0 ? text : Json.MAPPER.readValue(json, offset, length, String.class);
+        return JsonStrings.decodeString(json, offset, JsonStrings.skipString(json, offset));
     }
 
     /** Returns whether {@code token}, outside a string, is neither white space nor a structural character. */
@@ -114,18 +107,13 @@ final class ScalarScanner {
 
     /** Returns the offset after the key or scalar value that starts at {@code offset}. */
     static int findScalarEnd(byte[] json, int offset) {
+        if (json[offset] == '"') {
+            return JsonStrings.skipString(json, offset);
+        }
         int position = offset + 1;
-        if (json[offset] != '"') {
-            while (isScalarStart(json[position])) {
-                position++;
-            }
-            return position;
+        while (isScalarStart(json[position])) {
+            position++;
         }
-        for (; json[position] != '"'; position++) {
-            if (json[position] == '\\') {
-                position++;
-            }
-        }
-        return position + 1;
+        return position;
     }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.mapping.AnalysisBudget;
 import dev.tidemark.mapping.DeletedIdPolicy;
+import dev.tidemark.mapping.NumericMapping;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StrictWaiver;
 import java.nio.ByteBuffer;
@@ -74,9 +75,24 @@ final class IndexRules {
         return SourceMerger.mergeSource(source, patch, rootPath);
     }
 
-    /** As {@link #validateSource} for the result of merging {@code patch} into {@code base}. */
+    /** Throws an {@link IllegalArgumentException} if a generation maps {@code fieldName} to a type that cannot hold {@code number}. */
+    void checkNumber(String fieldName, String number) {
+        for (SchemaRule rule : rules) {
+            if (rule.schema().findMapping(fieldName) instanceof NumericMapping field) {
+                var _ = field.parseValue(number);
+            }
+        }
+    }
+
+    boolean exceedsMaxLength(byte[] source) {
+        return source.length > maxDocumentBytes;
+    }
+
+    /** As {@link #validateSource} for the result of applying {@code edit} to {@code base}. */
     IndexingCost validateMerged(
-            String id, SourceMerger.Merged merged, byte[] patch, DocumentState base, SourceChecks checks) {
+            String id, SourceMerger.Merged merged, SourceEdit edit, DocumentState base, SourceChecks checks) {
+        checkLength(id, merged.source());
+        byte[] patch = edit.buildSuppliedValues();
         // A source that is newer than every generation has passed all of them, and a top-level member is valid or not
         // by itself. A member that was merged depends on both sides.
         byte[] changedMembers = base.seqNo() <= newestGenerationSeqNo || merged.nested() ? merged.source() : patch;
@@ -123,7 +139,7 @@ final class IndexRules {
     }
 
     private void checkLength(String id, byte[] source) {
-        if (source.length > maxDocumentBytes) {
+        if (exceedsMaxLength(source)) {
             throw ApiException.illegalArgument("document [" + id + "] has " + source.length
                     + " bytes, over the limit of " + maxDocumentBytes + " (setting [limits.max_document_bytes])");
         }

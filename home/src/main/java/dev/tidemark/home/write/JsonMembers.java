@@ -1,19 +1,16 @@
 package dev.tidemark.home.write;
 
-import dev.tidemark.core.Json;
-import java.nio.charset.StandardCharsets;
+import dev.tidemark.core.JsonStrings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.util.ByteArrayBuilder;
 
 /** Splits an object in UTF-8 JSON, which must already have been checked as well-formed, without parsing its values. */
 final class JsonMembers {
-    private static final long LOW_BITS = 0x0101010101010101L;
-
     /** One member: its quoted name starts at {@code start}, and its value ends before {@code end}. */
     record Member(byte[] json, String name, int start, int valueStart, int end) {
         boolean isObject() {
@@ -26,6 +23,18 @@ final class JsonMembers {
 
         boolean isNull() {
             return json[valueStart] == 'n';
+        }
+
+        boolean isNumber() {
+            return json[valueStart] == '-' || Character.isDigit(json[valueStart]);
+        }
+
+        boolean isString() {
+            return json[valueStart] == '"';
+        }
+
+        String decodeString() {
+            return JsonStrings.decodeString(json, valueStart, end);
         }
 
         /** Writes the name and the colon, after a comma if {@code output} has grown beyond {@code emptySize}. */
@@ -52,13 +61,22 @@ final class JsonMembers {
         List<Member> members = new ArrayList<>();
         int position = skipWhitespace(json, skipWhitespace(json, offset) + 1);
         while (json[position] == '"') {
-            int nameEnd = skipString(json, position);
+            int nameEnd = JsonStrings.skipString(json, position);
             int valueStart = skipWhitespace(json, skipWhitespace(json, nameEnd) + 1);
             int end = skipValue(json, valueStart);
-            members.add(new Member(json, decodeName(json, position, nameEnd), position, valueStart, end));
+            members.add(new Member(json, JsonStrings.decodeString(json, position, nameEnd), position, valueStart, end));
             position = skipSeparator(json, end);
         }
         return members;
+    }
+
+    static @Nullable Member findMember(byte[] json, int offset, String name) {
+        for (Member member : splitObject(json, offset)) {
+            if (member.name().equals(name)) {
+                return member;
+            }
+        }
+        return null;
     }
 
     /** Returns the result of {@link #splitObject} by name, in order, as a mutable map. */
@@ -97,7 +115,7 @@ final class JsonMembers {
         return json[position] == ',' ? skipWhitespace(json, position + 1) : position;
     }
 
-    private static int skipWhitespace(byte[] json, int offset) {
+    static int skipWhitespace(byte[] json, int offset) {
         int position = offset;
         while (position < json.length && isWhitespace(json[position])) {
             position++;
@@ -107,36 +125,6 @@ final class JsonMembers {
 
     private static boolean isWhitespace(byte value) {
         return value == ' ' || value == '\n' || value == '\r' || value == '\t';
-    }
-
-    private static String decodeName(byte[] json, int start, int end) {
-        String name = new String(json, start + 1, end - start - 2, StandardCharsets.UTF_8);
-        return name.indexOf('\\') < 0 ? name : Json.MAPPER.readValue(json, start, end - start, String.class);
-    }
-
-    private static int skipString(byte[] json, int start) {
-        int position = start + 1;
-        while (true) {
-            while (position + Long.BYTES <= json.length
-                    && !hasQuoteOrEscape((long) BitUtil.VH_LE_LONG.get(json, position))) {
-                position += Long.BYTES;
-            }
-            while (json[position] != '"' && json[position] != '\\') {
-                position++;
-            }
-            if (json[position] == '"') {
-                return position + 1;
-            }
-            position += 2;
-        }
-    }
-
-    private static boolean hasQuoteOrEscape(long bytes) {
-        return hasZeroByte(bytes ^ ('"' * LOW_BITS)) || hasZeroByte(bytes ^ ('\\' * LOW_BITS));
-    }
-
-    private static boolean hasZeroByte(long bytes) {
-        return ((bytes - LOW_BITS) & ~bytes & (LOW_BITS << 7)) != 0;
     }
 
     private static int skipValue(byte[] json, int start) {
@@ -152,7 +140,7 @@ final class JsonMembers {
             } else if (value == '}' || value == ']') {
                 depth--;
             }
-            position = value == '"' ? skipString(json, position) : position + 1;
+            position = value == '"' ? JsonStrings.skipString(json, position) : position + 1;
         }
     }
 }

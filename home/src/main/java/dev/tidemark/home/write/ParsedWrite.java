@@ -142,15 +142,18 @@ public final class ParsedWrite {
             if (current.kind() == Kind.DELETED && !index.getDeletedIdPolicy().implicitRecreate()) {
                 return resolveFinalDelete(current);
             }
-            IndexingCost cost = index.validateSource(key.id(), body.upsert(), checks);
-            return createChange(Outcome.CREATED, computeVersions(current), body.upsert(), null, cost);
+            byte[] source = body.scriptedUpsert()
+                    ? body.edit().applyTo(body.upsert(), index).source()
+                    : body.upsert();
+            IndexingCost cost = index.validateSource(key.id(), source, checks);
+            return createChange(Outcome.CREATED, computeVersions(current), source, null, cost);
         }
         checkSeqNo(current);
-        SourceMerger.Merged merged = index.mergeSource(Objects.requireNonNull(current.source()), body.patch());
+        SourceMerger.Merged merged = body.edit().applyTo(Objects.requireNonNull(current.source()), index);
         if (body.detectNoop() && !merged.changed()) {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
-        IndexingCost cost = index.validateMerged(key.id(), merged, body.patch(), current, checks);
+        IndexingCost cost = index.validateMerged(key.id(), merged, body.edit(), current, checks);
         return createChange(
                 Outcome.UPDATED,
                 computeVersions(current),

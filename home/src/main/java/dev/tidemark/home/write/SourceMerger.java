@@ -3,12 +3,13 @@ package dev.tidemark.home.write;
 import dev.tidemark.core.Json;
 import dev.tidemark.home.write.JsonMembers.Member;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
  * Merges a partial document into a source: objects merge recursively, a complete geo point and any value but an object
- * replace the old one, and new fields go last. It copies bytes, so every value keeps its notation. It matches literal keys, and
+ * replace the old one, and new fields go last. It copies bytes, so notations and white space stay. It matches literal keys, and
  * leaves the other spellings of a path to {@link DottedPathResolver}.
  */
 final class SourceMerger {
@@ -34,7 +35,7 @@ final class SourceMerger {
     /** {@code source} and {@code patch} must be well-formed JSON objects without duplicate keys. */
     static Merged mergeSource(byte[] source, byte[] patch, MappedPath rootPath) {
         SourceMerger merger = new SourceMerger(source.length + patch.length);
-        merger.mergeObject(source, 0, patch, 0, rootPath);
+        merger.mergeObject(source, 0, source.length, patch, 0, rootPath);
         byte[] merged = merger.output.toByteArray();
         byte[] resolved =
                 merger.hasDottedKey ? DottedPathResolver.resolvePaths(merged, source, patch, rootPath) : merged;
@@ -45,25 +46,32 @@ final class SourceMerger {
                 resolved, !haveEqualValues(JsonMembers.wrapRoot(source), JsonMembers.wrapRoot(resolved)), true);
     }
 
-    private void mergeObject(byte[] source, int sourceOffset, byte[] patch, int patchOffset, MappedPath path) {
+    /** The bytes of {@code source} from {@code start} to before {@code end} are one object, and any white space around it. */
+    private void mergeObject(byte[] source, int start, int end, byte[] patch, int patchOffset, MappedPath path) {
         Map<String, Member> patchMembers = JsonMembers.indexObject(patch, patchOffset);
-        output.write('{');
-        int emptySize = output.size();
-        for (Member member : JsonMembers.splitObject(source, sourceOffset)) {
-            writeName(member, emptySize);
+        List<Member> members = JsonMembers.splitObject(source, start);
+        int firstMemberOffset = JsonMembers.skipWhitespace(source, start) + 1;
+        int emptySize = output.size() + firstMemberOffset - start;
+        int copiedEnd = start;
+        for (Member member : members) {
+            detectDottedKey(member);
             Member replacement = patchMembers.remove(member.name());
-            if (replacement == null) {
-                member.writeValue(output);
-            } else {
+            if (replacement != null) {
+                output.write(source, copiedEnd, member.valueStart() - copiedEnd);
                 mergeValue(member, replacement, path);
+                copiedEnd = member.end();
             }
         }
+        int lastMemberEnd =
+                members.isEmpty() ? firstMemberOffset : members.getLast().end();
+        output.write(source, copiedEnd, lastMemberEnd - copiedEnd);
         for (Member addition : patchMembers.values()) {
             changed = true;
-            writeName(addition, emptySize);
+            detectDottedKey(addition);
+            addition.writeName(output, emptySize);
             addition.writeValue(output);
         }
-        output.write('}');
+        output.write(source, lastMemberEnd, end - lastMemberEnd);
     }
 
     private void mergeValue(Member member, Member replacement, MappedPath parentPath) {
@@ -73,7 +81,13 @@ final class SourceMerger {
                 GeoPointPatch.checkPartialPoint(path, member, replacement);
                 if (member.isObject()) {
                     nested = true;
-                    mergeObject(member.json(), member.valueStart(), replacement.json(), replacement.valueStart(), path);
+                    mergeObject(
+                            member.json(),
+                            member.valueStart(),
+                            member.end(),
+                            replacement.json(),
+                            replacement.valueStart(),
+                            path);
                     return;
                 }
             }
@@ -82,9 +96,8 @@ final class SourceMerger {
         replacement.writeValue(output);
     }
 
-    private void writeName(Member member, int emptySize) {
+    private void detectDottedKey(Member member) {
         hasDottedKey |= member.name().indexOf('.') >= 0;
-        member.writeName(output, emptySize);
     }
 
     private static boolean haveEqualValues(Member first, Member second) {

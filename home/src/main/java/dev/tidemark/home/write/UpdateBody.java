@@ -13,12 +13,13 @@ import tools.jackson.core.JsonParser;
 /**
  * The body of an update.
  *
- * @param patch the partial document
  * @param upsert the document to create if the id has none, or null
+ * @param scriptedUpsert whether {@code edit} applies to {@code upsert} too
  */
 record UpdateBody(
-        byte[] patch,
+        SourceEdit edit,
         byte @Nullable [] upsert,
+        boolean scriptedUpsert,
         boolean detectNoop,
         @Nullable Long ifSeqNo,
         @Nullable Long ifPrimaryTerm) {
@@ -26,7 +27,9 @@ record UpdateBody(
     static UpdateBody parseBody(byte[] body) {
         checkWellFormedObject(body);
         byte[] patch = null;
+        UpdateScript script = null;
         byte[] upsert = null;
+        boolean scriptedUpsert = false;
         boolean docAsUpsert = false;
         boolean detectNoop = true;
         Long ifSeqNo = null;
@@ -34,6 +37,8 @@ record UpdateBody(
         for (Member member : JsonMembers.splitObject(body, 0)) {
             switch (member.name()) {
                 case "doc" -> patch = parseObject(member);
+                case "script" -> script = ScriptParser.parseScript(member);
+                case "scripted_upsert" -> scriptedUpsert = parseBoolean(member);
                 case "upsert" -> upsert = parseObject(member);
                 case "doc_as_upsert" -> docAsUpsert = parseBoolean(member);
                 case "detect_noop" -> detectNoop = parseBoolean(member);
@@ -42,13 +47,28 @@ record UpdateBody(
                 default ->
                     throw createParseFailure(
                             "unsupported field [" + member.name()
-                                    + "]; expected one of [doc, upsert, doc_as_upsert, detect_noop, if_seq_no, if_primary_term]");
+                                    + "]; expected one of [doc, script, upsert, doc_as_upsert, scripted_upsert, detect_noop, if_seq_no, if_primary_term]");
             }
         }
-        if (patch == null) {
-            throw WriteParameters.createValidationFailure("doc is missing");
+        if (patch != null) {
+            if (script != null) {
+                throw WriteParameters.createValidationFailure("can't provide both script and doc");
+            }
+            return new UpdateBody(
+                    new SourceEdit.PartialDocument(patch),
+                    docAsUpsert ? patch : upsert,
+                    false,
+                    detectNoop,
+                    ifSeqNo,
+                    ifPrimaryTerm);
         }
-        return new UpdateBody(patch, docAsUpsert ? patch : upsert, detectNoop, ifSeqNo, ifPrimaryTerm);
+        if (script == null) {
+            throw WriteParameters.createValidationFailure("script or doc is missing");
+        }
+        if (docAsUpsert) {
+            throw WriteParameters.createValidationFailure("doc must be specified if doc_as_upsert is enabled");
+        }
+        return new UpdateBody(script, upsert, scriptedUpsert, detectNoop, ifSeqNo, ifPrimaryTerm);
     }
 
     /** Returns {@code condition}, which is that of the URL or the action line, with the condition of this body. */

@@ -3,10 +3,8 @@ package dev.tidemark.home.leader;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.WriteResult.Outcome;
 import java.util.Map;
@@ -37,7 +35,7 @@ class PartialUpdateTest {
         assertThat(updateDocument("{'sale.state':'open'}")).isEqualTo(Outcome.NOOP);
         assertThat(updateDocument("{'sale.state':{'invalid':1}}")).isEqualTo(Outcome.FAILED);
         assertThat(updateDocument("{'sale.state':'sold'}")).isEqualTo(Outcome.UPDATED);
-        assertThat(getLastSource()).isEqualTo("{'sale':{'state':'sold','buyer':1}}");
+        assertThat(home.getLastSource()).isEqualTo("{'sale':{'state':'sold','buyer':1}}");
     }
 
     @Test
@@ -45,7 +43,7 @@ class PartialUpdateTest {
         home.write(createIndexWrite("a", "{'sale.state':'open','sale.buyer':1}"));
 
         assertThat(updateDocument("{'sale':{'state':'sold','buyer':2}}")).isEqualTo(Outcome.UPDATED);
-        assertThat(getLastSource()).isEqualTo("{'sale.state':'sold','sale.buyer':2}");
+        assertThat(home.getLastSource()).isEqualTo("{'sale.state':'sold','sale.buyer':2}");
     }
 
     @Test
@@ -54,7 +52,7 @@ class PartialUpdateTest {
 
         assertThat(updateDocument("{'point':{'type':'Point','coordinates':[1,2]}}"))
                 .isEqualTo(Outcome.UPDATED);
-        assertThat(getLastSource()).isEqualTo("{'point':{'type':'Point','coordinates':[1,2]}}");
+        assertThat(home.getLastSource()).isEqualTo("{'point':{'type':'Point','coordinates':[1,2]}}");
     }
 
     @Test
@@ -66,7 +64,7 @@ class PartialUpdateTest {
                         MAPPINGS.formatted(",'pickup':{'type':'geo_point','ignore_malformed':true}"))));
 
         assertThat(updateDocument("{'pickup':{'geohash':'u'}}")).isEqualTo(Outcome.UPDATED);
-        assertThat(getLastSource()).isEqualTo("{'pickup':{'geohash':'u'}}");
+        assertThat(home.getLastSource()).isEqualTo("{'pickup':{'geohash':'u'}}");
     }
 
     @ParameterizedTest
@@ -87,7 +85,7 @@ class PartialUpdateTest {
         home.write(createIndexWrite("a", source));
 
         assertThat(updateDocument(patch)).isEqualTo(Outcome.UPDATED);
-        assertThat(getLastSource()).isEqualTo(expected);
+        assertThat(home.getLastSource()).isEqualTo(expected);
     }
 
     @ParameterizedTest
@@ -114,18 +112,10 @@ class PartialUpdateTest {
         home.write(createIndexWrite("a", "{'sizes':{'9':1,'9.5':2}}"));
 
         assertThat(updateDocument("{'sizes':{'9':" + value + "}}")).isEqualTo(Outcome.UPDATED);
-        assertThat(getLastSource()).isEqualTo("{'sizes':{'9':" + value + ",'9.5':2}}");
+        assertThat(home.getLastSource()).isEqualTo("{'sizes':{'9':" + value + ",'9.5':2}}");
     }
 
     private Outcome updateDocument(String patch) {
         return home.write(createUpdate("a", "{'doc':" + patch + "}")).getFirst().outcome();
-    }
-
-    private String getLastSource() {
-        DocumentRecord.Put put = (DocumentRecord.Put) home.listCommittedRecords().stream()
-                .filter(DocumentRecord.Put.class::isInstance)
-                .toList()
-                .getLast();
-        return new String(put.source(), UTF_8).replace('"', '\'');
     }
 }

@@ -283,6 +283,28 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                 .toList();
     }
 
+    /** As {@link #listCommittedRecords}, with each attribute update replaced by the whole document after it. */
+    List<LogRecord> listFullStateRecords() {
+        Map<DocumentKey, DocumentRecord> lastRecords = new HashMap<>();
+        return listCommittedRecords().stream()
+                .map(record -> record instanceof DocumentRecord document
+                        ? lastRecords.merge(
+                                new DocumentKey(document.indexId(), document.id()),
+                                document,
+                                DocumentRecord::mergeRecord)
+                        : record)
+                .toList();
+    }
+
+    /** Returns the source after the last put or update, with single quotes. */
+    String getLastSource() {
+        DocumentRecord.Put put = (DocumentRecord.Put) listFullStateRecords().reversed().stream()
+                .filter(DocumentRecord.Put.class::isInstance)
+                .findFirst()
+                .orElseThrow();
+        return new String(put.source(), UTF_8).replace('"', '\'');
+    }
+
     /** Encodes JSON that is written with single quotes. */
     static byte[] encodeJson(String json) {
         return json.replace('\'', '"').getBytes(UTF_8);

@@ -29,7 +29,8 @@ class SourceMergerTest {
             {"a":0}                    | {"a":-0}        | {"a":-0}                      | false
             {"a":[1,2]}                | {"a":[1, 2]}    | {"a":[1, 2]}                  | false
             {"o":{"x":1}}              | {"o":{}}        | {"o":{"x":1}}                 | false
-            { }                        | { }             | {}                            | false
+            { "a": 1 , "o": { } }      | {"a":2,"b":3}   | { "a": 2 , "o": { },"b":3 }   | true
+            { }                        | { }             | { }                           | false
             """)
     void keepsLiteralsAndOrder(String source, String patch, String expected, boolean changed) {
         SourceMerger.Merged merged =

@@ -21,7 +21,7 @@ class UpdateBodyTest {
         body[offset % body.length] = replacement;
         try {
             UpdateBody update = UpdateBody.parseBody(body);
-            assertThat(Json.MAPPER.readTree(update.patch()))
+            assertThat(Json.MAPPER.readTree(update.edit().buildSuppliedValues()))
                     .isEqualTo(Json.MAPPER.readTree(body).get("doc"));
             assertThat(Json.MAPPER.readTree(update.upsert()))
                     .isEqualTo(Json.MAPPER.readTree(body).get("upsert"));

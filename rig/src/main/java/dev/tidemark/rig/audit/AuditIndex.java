@@ -36,13 +36,13 @@ final class AuditIndex {
                 {"settings": {"number_of_shards": %s, "allow_recreate": %s, "analysis": {
                    "filter": {"others": {"type": "stop", "stopwords": %s}},
                    "analyzer": {"marker": {"type": "custom", "tokenizer": "whitespace", "filter": ["others"]}}}},
-                 "mappings": {"properties": {"group": {"type": "keyword"}, "token": {"type": "long"},
+                 "mappings": {"properties": {"group": {"type": "keyword"}, "token": {"type": "long"}, "views": {"type": "integer"},
                    "color": {"type": "keyword"}, "words": {"type": "text"},
                    "markers": {"type": "text", "analyzer": "marker"}}}%s}""".formatted(
                 SHARD_COUNTS.get(layout), allowRecreate, Json.MAPPER.writeValueAsString(stopWords), extraMembers);
     }
 
-    static JsonNode createSource(int document, long token, long baseToken) {
+    static JsonNode createSource(int document, long token, long baseToken, int viewCount) {
         byte[] padding = new byte[PADDING_BYTES];
         SplittableRandom random = new SplittableRandom(baseToken);
         random.nextBytes(padding);
@@ -54,6 +54,7 @@ final class AuditIndex {
                 .put("group", Integer.toString(document / GROUP_SIZE))
                 .put("token", Math.toIntExact(token))
                 .put("base", Math.toIntExact(baseToken))
+                .put("views", viewCount)
                 .put("color", "c" + random.nextInt(COLOR_COUNT))
                 .put("words", words)
                 .put("markers", String.join(" ", MARKERS))

@@ -8,11 +8,12 @@ import com.fasterxml.jackson.annotation.JsonFormat;
  * @param version 0 if the id was never written
  * @param token identifies the write that last changed the document
  * @param baseToken identifies the write that last replaced its whole source
+ * @param viewCount the number of increments since that write
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-record DocumentState(boolean live, long version, long seqNo, long token, long baseToken) {
+record DocumentState(boolean live, long version, long seqNo, long token, long baseToken, int viewCount) {
     /** An id that was never written. As the result of a read, it also stands for a deleted one. */
-    static final DocumentState ABSENT = new DocumentState(false, 0, 0, 0, 0);
+    static final DocumentState ABSENT = new DocumentState(false, 0, 0, 0, 0, 0);
 
     /** The position of a write whose outcome is unknown, and that no read has returned. */
     static final long UNKNOWN_SEQ_NO = -1;
@@ -24,7 +25,8 @@ record DocumentState(boolean live, long version, long seqNo, long token, long ba
     @Override
     public String toString() {
         if (live) {
-            return "(version " + version + ", seq_no " + seqNo + ", token " + token + ", base " + baseToken + ")";
+            return "(version " + version + ", seq_no " + seqNo + ", token " + token + ", base " + baseToken + ", views "
+                    + viewCount + ")";
         }
         return version == 0 ? "(absent)" : "(deleted, version " + version + ", seq_no " + seqNo + ")";
     }

@@ -16,6 +16,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -36,9 +37,11 @@ record History(
     static final int FORMAT_VERSION = 1;
 
     private static final int BUFFER_BYTES = 1 << 16;
-    private static final JsonMapper MAPPER = Json.MAPPER
+    static final JsonMapper MAPPER = Json.MAPPER
             .rebuild()
             .changeDefaultVisibility(visibility -> visibility.withIsGetterVisibility(Visibility.NONE))
+            // A document state of release 0.3.0 has no viewCount.
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .build();
 
     /**

@@ -14,6 +14,8 @@ record Operation(long token, int document, Kind kind, long condition) {
         CREATE,
         UPDATE,
         UPSERT,
+        /** A script that assigns the token and increments {@code views}. */
+        INCREMENT,
         /** An update that changes nothing, which makes it a linearizable read of the home store. */
         UPDATE_NOOP,
         DELETE,
@@ -25,7 +27,7 @@ record Operation(long token, int document, Kind kind, long condition) {
         }
 
         boolean isUpdate() {
-            return this == UPDATE || this == UPSERT || this == UPDATE_NOOP;
+            return this == UPDATE || this == UPSERT || this == INCREMENT || this == UPDATE_NOOP;
         }
 
         boolean hasExternalVersion() {

@@ -208,8 +208,12 @@ final class ReadClient {
                 result.required("_version").longValue(),
                 result.required("_seq_no").longValue(),
                 source.required("token").longValue(),
-                source.required("base").longValue());
-        requireEqual("_source", source, AuditIndex.createSource(document, state.token(), state.baseToken()));
+                source.required("base").longValue(),
+                source.required("views").intValue());
+        requireEqual(
+                "_source",
+                source,
+                AuditIndex.createSource(document, state.token(), state.baseToken(), state.viewCount()));
         return internedStates.computeIfAbsent(state, key -> key);
     }
 

@@ -125,7 +125,7 @@ final class Workload {
     }
 
     private Kind chooseKind() {
-        return switch (random.nextInt(20)) {
+        return switch (random.nextInt(25)) {
             case 0, 1, 2, 3 -> Kind.INDEX;
             case 4, 5, 6 -> Kind.INDEX_EXTERNAL;
             case 7, 8, 9 -> Kind.INDEX_IF_SEQ_NO;
@@ -133,6 +133,7 @@ final class Workload {
             case 12, 13, 14 -> Kind.UPDATE;
             case 15, 16 -> Kind.UPSERT;
             case 17, 18 -> Kind.UPDATE_NOOP;
+            case 20, 21, 22, 23, 24 -> Kind.INCREMENT;
             default ->
                 switch (random.nextInt(3)) {
                     case 0 -> Kind.DELETE;

@@ -24,6 +24,7 @@ record WriteClient(Recorder recorder, String index) {
     static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(12);
+    private static final String INCREMENT_SCRIPT = "ctx._source.token = params.token; ctx._source.views++";
     private static final Set<Integer> SAVED_STATUSES = Set.of(200, 201, 404);
     private static final Set<Integer> OTHER_STATUSES =
             Set.of(Call.NOT_SENT, Call.NO_RESPONSE, 404, 409, 410, 429, 503, 504);
@@ -136,11 +137,12 @@ record WriteClient(Recorder recorder, String index) {
     }
 
     private static Object createBody(Operation operation) {
-        JsonNode source = AuditIndex.createSource(operation.document(), operation.token(), operation.token());
+        JsonNode source = AuditIndex.createSource(operation.document(), operation.token(), operation.token(), 0);
         Map<String, Long> change = Map.of("token", operation.token());
         return switch (operation.kind()) {
             case UPDATE -> Map.of("doc", change);
             case UPSERT -> Map.of("doc", change, "upsert", source);
+            case INCREMENT -> Map.of("script", Map.of("source", INCREMENT_SCRIPT, "params", change));
             case UPDATE_NOOP -> Map.of("doc", Map.of("group", source.required("group")));
             default -> source;
         };

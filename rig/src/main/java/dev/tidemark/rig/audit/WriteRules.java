@@ -22,10 +22,12 @@ record WriteRules(boolean allowRecreate, ClusterVersion clusterVersion) {
 
         DocumentState previous = state.document();
         long version = Math.max(previous.version() + 1, kind.hasExternalVersion() ? operation.condition() : 0);
-        long baseToken = kind.isUpdate() && previous.live() ? previous.baseToken() : operation.token();
+        boolean keepsSource = kind.isUpdate() && previous.live();
+        long baseToken = keepsSource ? previous.baseToken() : operation.token();
+        int viewCount = (keepsSource ? previous.viewCount() : 0) + (kind == Kind.INCREMENT ? 1 : 0);
         DocumentState document = kind.isDelete()
-                ? new DocumentState(false, version, seqNo, 0, 0)
-                : new DocumentState(true, version, seqNo, operation.token(), baseToken);
+                ? new DocumentState(false, version, seqNo, 0, 0, 0)
+                : new DocumentState(true, version, seqNo, operation.token(), baseToken, viewCount);
         int status = previous.live() ? 200 : kind.isDelete() ? 404 : 201;
         if (!clusterVersion.isAtLeast(ClusterVersion.V0_4)) {
             return new Result(status, true, new State(document, version, false));

@@ -28,8 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each case continues a valid history, in which document 0 has version 1 at position 10 and version 2 at 20. */
 class HistoryTest {
-    private static final DocumentState FIRST = new DocumentState(true, 1, 10, 1, 1);
-    private static final DocumentState SECOND = new DocumentState(true, 2, 20, 2, 1);
+    private static final DocumentState FIRST = new DocumentState(true, 1, 10, 1, 1, 0);
+    private static final DocumentState SECOND = new DocumentState(true, 2, 20, 2, 1, 0);
     private static final Query GET = new Query(Read.Kind.GET, 0, 0, NONE, NONE);
 
     record Case(String name, Consumer<Script> steps, List<Promise> violations) {
@@ -192,7 +192,7 @@ class HistoryTest {
                                 .addWrite(DELETE, 0, 200, 30, 3)
                                 .addGet(30, ABSENT)
                                 .addWrite(CREATE, 0, 201, 40, 4)
-                                .addGet(40, new DocumentState(true, 4, 40, 4, 4))),
+                                .addGet(40, new DocumentState(true, 4, 40, 4, 4, 0))),
                 createCase(
                         "refusal before its cause was sent",
                         s -> s.addUnsaved(INDEX, 410).addWrite(DELETE, 0, 200, 30, 3),
@@ -202,14 +202,14 @@ class HistoryTest {
                         s -> s.addUnsaved(INDEX, 410).advanceClock(-2).addWrite(DELETE, 0, 200, 30, 3)),
                 createCase(
                         "429 saved",
-                        s -> s.addUnsaved(INDEX, 429).addGet(30, new DocumentState(true, 3, 30, 3, 3)),
+                        s -> s.addUnsaved(INDEX, 429).addGet(30, new DocumentState(true, 3, 30, 3, 3, 0)),
                         Promise.REFUSED_NOT_SAVED,
                         Promise.EXACT_DOCUMENTS));
     }
 
     static Stream<Case> listUnknownOutcomeCases() {
-        DocumentState third = new DocumentState(true, 3, 30, 3, 3);
-        DocumentState overwritten = new DocumentState(true, 4, 40, 3, 3);
+        DocumentState third = new DocumentState(true, 3, 30, 3, 3, 0);
+        DocumentState overwritten = new DocumentState(true, 4, 40, 3, 3, 0);
         return Stream.of(
                 createCase("never saved", s -> s.addUnsaved(INDEX, 503).addGet(90, SECOND)),
                 createCase(
@@ -282,7 +282,18 @@ class HistoryTest {
                 createCase("ahead of the watermark", s -> s.addGet(19, SECOND), exact),
                 createCase("missing", s -> s.addGet(20, ABSENT), exact),
                 createCase(
-                        "update replaced the source", s -> s.addGet(20, new DocumentState(true, 2, 20, 2, 2)), exact),
+                        "update replaced the source",
+                        s -> s.addGet(20, new DocumentState(true, 2, 20, 2, 2, 0)),
+                        exact),
+                createCase(
+                        "increment counted once",
+                        s -> s.addWrite(Operation.Kind.INCREMENT, 0, 200, 30, 3)
+                                .addGet(30, new DocumentState(true, 3, 30, 3, 1, 1))),
+                createCase(
+                        "increment counted twice",
+                        s -> s.addWrite(Operation.Kind.INCREMENT, 0, 200, 30, 3)
+                                .addGet(30, new DocumentState(true, 3, 30, 3, 1, 2)),
+                        exact),
                 createCase("lost write", s -> s.addDocument(Read.Kind.FINAL_SEARCH, 20, FIRST, 0), Promise.DURABLE),
                 createCase("wrong count", s -> s.addTotals(20, 2, NONE), Promise.EXACT_TOTALS),
                 createCase("old sum", s -> s.addTotals(20, 1, 1), Promise.EXACT_TOTALS),
@@ -389,5 +400,11 @@ class HistoryTest {
         assertThat(restored.checkPromises().listViolatedTallies())
                 .extracting(Findings.Tally::promise)
                 .containsExactly(Promise.EXACT_DOCUMENTS, Promise.RECOVERY);
+    }
+
+    @Test
+    void readsADocumentStateWithoutAViewCount() {
+        assertThat(History.MAPPER.readValue("[true,2,20,2,1]", DocumentState.class))
+                .isEqualTo(SECOND);
     }
 }

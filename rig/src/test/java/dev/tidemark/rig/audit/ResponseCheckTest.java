@@ -30,7 +30,7 @@ class ResponseCheckTest {
             {"hits": {"total": {"value": 1}, "hits": [{"_id": "3", "_score": 4.0, "_version": 2, "_seq_no": 9,
               "_source": %s}]}, "aggregations": {"tokens": {"count": 1, "sum": 7.0}},
              "_replication": {"region": "eu", "watermark": 9, "generation": 1, "lag_ms": 5, "stale": false}}
-            """.formatted(AuditIndex.createSource(3, 7, 6));
+            """.formatted(AuditIndex.createSource(3, 7, 6, 0));
 
     private final Recorder recorder = new Recorder();
     private final RestClient client = new RestClient(1, Credentials.NONE);
@@ -77,7 +77,7 @@ class ResponseCheckTest {
 
         Read read = new ReadClient(recorder, "items").sendRead(gateway, SEARCH);
 
-        assertThat(read.content().documents().get(3)).isEqualTo(new DocumentState(true, 2, 9, 7, 6));
+        assertThat(read.content().documents().get(3)).isEqualTo(new DocumentState(true, 2, 9, 7, 6, 0));
         assertThat(read.content().layoutMask()).isEqualTo(4);
         assertViolations();
     }

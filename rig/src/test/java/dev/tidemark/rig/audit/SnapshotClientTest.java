@@ -198,6 +198,6 @@ class SnapshotClientTest {
 
     private static String createHit(int document) {
         return """
-                {"_id": "%1$s", "_score": 1.0, "_version": 1, "_seq_no": %1$s, "_source": %2$s}""".formatted(document, AuditIndex.createSource(document, document, document));
+                {"_id": "%1$s", "_score": 1.0, "_version": 1, "_seq_no": %1$s, "_source": %2$s}""".formatted(document, AuditIndex.createSource(document, document, document, 0));
     }
 }

@@ -1,0 +1,144 @@
+package dev.tidemark.home.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.home.write.JsonMembers.Member;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.core.util.ByteArrayBuilder;
+
+/** The statements of an update's script, with their parameters resolved. No error quotes a stored value, which may be hidden. */
+record UpdateScript(List<Statement> statements) implements SourceEdit {
+    private static final byte[] NULL_LITERAL = "null".getBytes(UTF_8);
+
+    enum Operator {
+        ASSIGN,
+        ADD,
+        SUBTRACT
+    }
+
+    /**
+     * One change of one field.
+     *
+     * @param keys the literal keys from the root of the source to the field
+     * @param operand a JSON value, which is a number unless {@code operator} is {@link Operator#ASSIGN}
+     */
+    record Statement(List<String> keys, Operator operator, byte[] operand) {
+        String getFieldName() {
+            return String.join(".", keys);
+        }
+    }
+
+    /** As in OpenSearch, the result always counts as changed. */
+    @Override
+    public SourceMerger.Merged applyTo(byte[] source, IndexRules index) {
+        byte[] result = source;
+        for (Statement statement : statements) {
+            Member stored = findMember(result, statement);
+            byte[] value = statement.operator() == Operator.ASSIGN
+                    ? statement.operand()
+                    : computeValue(stored, statement, index).getBytes(UTF_8);
+            if (value[0] == '{') {
+                // An assignment replaces a stored object, into which a partial document would merge.
+                result = index.mergeSource(result, createPatch(statement.keys(), NULL_LITERAL))
+                        .source();
+            }
+            result = index.mergeSource(result, createPatch(statement.keys(), value))
+                    .source();
+            if (index.exceedsMaxLength(result)) {
+                // Validation rejects this result, and further statements could multiply its size.
+                break;
+            }
+        }
+        return new SourceMerger.Merged(result, true, true);
+    }
+
+    @Override
+    public byte[] buildSuppliedValues() {
+        byte[] values = {'{', '}'};
+        for (Statement statement : statements) {
+            if (statement.operator() == Operator.ASSIGN) {
+                values = SourceMerger.mergeSource(
+                                values, createPatch(statement.keys(), statement.operand()), MappedPath.UNMAPPED)
+                        .source();
+            }
+        }
+        return values;
+    }
+
+    /** Returns the statement's field, or null if its object lacks it. Throws status 400 if there is no such object. */
+    private static @Nullable Member findMember(byte[] source, Statement statement) {
+        Member member = JsonMembers.wrapRoot(source);
+        for (int depth = 0; depth < statement.keys().size(); depth++) {
+            if (member == null || !member.isObject()) {
+                String parentName = String.join(".", statement.keys().subList(0, depth));
+                throw createFailure(
+                        statement, "[" + parentName + "] is " + (member == null ? "missing" : "not an object"));
+            }
+            member = JsonMembers.findMember(
+                    source, member.valueStart(), statement.keys().get(depth));
+        }
+        return member;
+    }
+
+    private static String computeValue(@Nullable Member stored, Statement statement, IndexRules index) {
+        if (stored == null || !stored.isNumber()) {
+            throw createFailure(statement, stored == null ? "the field is missing" : "its value is not a number");
+        }
+        try {
+            String result = computeResult(
+                    new String(stored.copyValue(), UTF_8),
+                    statement.operator(),
+                    new String(statement.operand(), UTF_8));
+            // Under ignore_malformed, validation would accept an overflow, and searches would miss the field.
+            index.checkNumber(statement.getFieldName(), result);
+            return result;
+        } catch (ArithmeticException | IllegalArgumentException _) {
+            throw createFailure(statement, "the result overflows the field's type");
+        }
+    }
+
+    /** Two integers yield a 64-bit integer. Other numbers are added in decimal, so that a price gets no binary rounding error. */
+    private static String computeResult(String left, Operator operator, String right) {
+        if (isInteger(left) && isInteger(right)) {
+            return Long.toString(
+                    operator == Operator.ADD
+                            ? Math.addExact(Long.parseLong(left), Long.parseLong(right))
+                            : Math.subtractExact(Long.parseLong(left), Long.parseLong(right)));
+        }
+        BigDecimal operand = new BigDecimal(right);
+        BigDecimal result =
+                new BigDecimal(left).add(operator == Operator.ADD ? operand : operand.negate(), MathContext.DECIMAL128);
+        if (!Double.isFinite(result.doubleValue())) {
+            throw new ArithmeticException("double overflow");
+        }
+        return result.toString();
+    }
+
+    private static boolean isInteger(String number) {
+        return number.indexOf('.') < 0 && number.indexOf('e') < 0 && number.indexOf('E') < 0;
+    }
+
+    private static byte[] createPatch(List<String> keys, byte[] value) {
+        ByteArrayBuilder patch = new ByteArrayBuilder(value.length + 32 * keys.size());
+        for (String key : keys) {
+            patch.write('{');
+            patch.write('"');
+            patch.write(JsonStringEncoder.getInstance().quoteAsUTF8(key));
+            patch.write('"');
+            patch.write(':');
+        }
+        patch.write(value);
+        keys.forEach(_ -> patch.write('}'));
+        return patch.toByteArray();
+    }
+
+    private static ApiException createFailure(Statement statement, String problem) {
+        return ApiException.illegalArgument(
+                "failed to execute script on field [" + statement.getFieldName() + "]: " + problem);
+    }
+}

@@ -1,0 +1,153 @@
+package dev.tidemark.home.leader;
+
+import static dev.tidemark.home.leader.Writes.INDEX_NAME;
+import static dev.tidemark.home.leader.Writes.createIndexWrite;
+import static dev.tidemark.home.leader.Writes.createUpdate;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteResult.Outcome;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScriptedUpdateTest {
+    private static final String PARAMETERS = "{'n':5,'cent':0.01,'text':'7','shop':{'b':2},'a b':[1]}";
+
+    private final SimulatedHome home = new SimulatedHome(1, Map.of());
+
+    @BeforeEach
+    void createIndex() {
+        home.createIndex(INDEX_NAME, """
+                {'mappings':{'_source':{'excludes':['cost']},'properties':{
+                  'views':{'type':'long'},'price':{'type':'float'},'state':{'type':'keyword'},'point':{'type':'geo_point'},
+                  'stock':{'type':'byte','ignore_malformed':true},
+                  'cost':{'type':'long','fields':{'small':{'type':'short'}}}}}}""");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'views':1}               | ctx._source.views++                           | {'views':2}
+            { 'views' : 0 , 'b':1 }   | ctx._source.views--;                          | { 'views' : -1 , 'b':1 }
+            {'views':1}               | ctx._source.views += params.n                 | {'views':6}
+            {'views':1}               | ctx._source['views']-=-2L                     | {'views':3}
+            {'views':1}               | ctx._source.views += 0                        | {'views':1}
+            {'views':9007199254740992}| ctx._source.views++                           | {'views':9007199254740993}
+            {'price':0.29}            | ctx._source.price -= params["cent"]           | {'price':0.28}
+            {'price':1e-999999999}    | ctx._source.price += 1; ctx._source.price = 2 | {'price':2}
+            {}                        | ctx._source.views = 1; ctx._source.views++    | {'views':2}
+            {'shop':{'a':1,'b':1}}    | ctx._source.shop.b++                          | {'shop':{'a':1,'b':2}}
+            {'shop.b':1}              | ctx._source['shop.b']++                       | {'shop.b':2}
+            {'shop':{'a':1},'c':1}    | ctx._source.shop = params.shop                | {'shop':{'b':2},'c':1}
+            {'state':'open'}          | ctx._source.state = 'sold; é'                 | {'state':'sold; é'}
+            {'a':1}                   | ctx._source.a = null; ctx._source.b = true    | {'a':null,'b':true}
+            {'a':1}                   | ctx._source.a = params['a b']                 | {'a':[1]}
+            {'a':1}                   | ctx._source['"'] = '"\\\\'                    | {'a':1,'\\'':'\\'\\\\'}
+            """)
+    void executesTheStatementsInOrder(String source, String script, String expected) {
+        home.write(createIndexWrite("a", source));
+
+        assertThat(executeScript(script).outcome()).isEqualTo(Outcome.UPDATED);
+        assertThat(home.getLastSource()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'views':9223372036854775807}  | ctx._source.views++                  | [views]: the result overflows
+            {'views':-9223372036854775808} | ctx._source.views--                  | [views]: the result overflows
+            {'stock':127}                  | ctx._source.stock++                  | [stock]: the result overflows
+            {'price':3e38}                 | ctx._source.price += 3e38            | [price]: the result overflows
+            {'a':1e999999999}              | ctx._source.a++                      | [a]: the result overflows
+            {'a':1}                        | ctx._source.a++; ctx._source.views++ | [views]: the field is missing
+            {'views':'1'}                  | ctx._source.views++                  | [views]: its value is not a number
+            {'views':null}                 | ctx._source.views++                  | [views]: its value is not a number
+            {'views':[1]}                  | ctx._source.views++                  | [views]: its value is not a number
+            {'a':[{'b':1}]}                | ctx._source.a.b = 2                  | [a.b]: [a] is not an object
+            {}                             | ctx._source.a.b = 2                  | [a.b]: [a] is missing
+            {'views':1}                    | ctx._source.views += params.text     | [params.text] of field [views] is not a number
+            {'views':1}                    | ctx._source.views += params.other    | [params] has no [other]
+            {'views':1}                    | ctx._source.views = 'many'           | failed to parse field [views]
+            {'point':{'lat':90,'lon':1}}   | ctx._source.point.lat++              | [point]
+            {'views':1}                    | ctx._source.views *= 2               | at offset 18, got [*= 2]
+            {'views':1}                    | ctx._source.views += 1 + 1           | expected [;] at offset 23
+            {'views':1}                    | ctx._source.views += 010             | expected [;]
+            {'views':1}                    | ctx._source.views == 1               | expected a literal
+            {'views':1}                    | ctx._source.state = 'a               | expected [']
+            {'views':1}                    | ctx._source.remove('views')          | got [('views')]
+            {'views':1}                    | ctx.op = 'delete'                    | expected [ctx._source]
+            {'views':1}                    | ``                                   | expected [ctx._source]
+            """)
+    void namesTheCauseOfAFailureAndChangesNothing(String source, String script, String expectedReason) {
+        home.write(createIndexWrite("a", source));
+
+        WriteResult result = executeScript(script);
+
+        assertThat(result.getHttpStatus()).isEqualTo(400);
+        assertThat(result.toString()).contains(expectedReason);
+        assertThat(home.getLastSource()).isEqualTo(source);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'script':'ctx._source.a++','doc':{}}             | both script and doc
+            {'script':'ctx._source.a++','doc_as_upsert':true} | doc must be specified
+            {'script':{'id':'stored'}}                        | unsupported field [id]
+            {'script':{'source':'a','lang':'expression'}}     | got [expression]
+            {'script':{'source':'a','params':[]}}             | [params] must be an object
+            {'script':{}}                                     | [source] is missing
+            {'script':1}                                      | [script] must be a string
+            """)
+    void rejectsAnInvalidBody(String body, String expectedReason) {
+        WriteResult result = home.write(createUpdate("a", body)).getFirst();
+
+        assertThat(result.getHttpStatus()).isEqualTo(400);
+        assertThat(result.toString()).contains(expectedReason);
+    }
+
+    @Test
+    void limitsTheStatementCount() {
+        home.write(createIndexWrite("a", "{'views':0}"));
+
+        assertThat(executeScript("ctx._source.views++;".repeat(33)).toString()).contains("more than 32 statements");
+        executeScript("ctx._source.views++;".repeat(32));
+        assertThat(home.getLastSource()).isEqualTo("{'views':32}");
+    }
+
+    @Test
+    void quotesNoHiddenValue() {
+        home.write(createIndexWrite("a", "{'cost':31234}"));
+
+        assertThat(executeScript("ctx._source.cost += 100000").toString())
+                .contains("[cost.small]")
+                .doesNotContain("31234");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10", "true, 11"})
+    void executesTheScriptOnAnUpsertOnlyIfItIsScripted(boolean scriptedUpsert, int createdViews) {
+        WriteOperation upsert = createUpdate(
+                "a", "{'script':'ctx._source.views++','upsert':{'views':10},'scripted_upsert':" + scriptedUpsert + "}");
+
+        assertThat(home.write(upsert).getFirst().outcome()).isEqualTo(Outcome.CREATED);
+        assertThat(home.getLastSource()).isEqualTo("{'views':" + createdViews + "}");
+        assertThat(home.write(upsert).getFirst().outcome()).isEqualTo(Outcome.UPDATED);
+        assertThat(home.getLastSource()).isEqualTo("{'views':" + (createdViews + 1) + "}");
+    }
+
+    @Test
+    void failsOnAMissingDocumentWithoutAnUpsert() {
+        assertThat(executeScript("ctx._source.views = 1").getHttpStatus()).isEqualTo(404);
+    }
+
+    private WriteResult executeScript(String script) {
+        String body = "{\"script\":{\"source\":%s,\"lang\":\"painless\",\"params\":%s}}"
+                .formatted(Json.MAPPER.writeValueAsString(script), PARAMETERS.replace('\'', '"'));
+        return home.write(new WriteOperation(WriteOperation.Type.UPDATE, INDEX_NAME, "a", body.getBytes(UTF_8), null))
+                .getFirst();
+    }
+}
