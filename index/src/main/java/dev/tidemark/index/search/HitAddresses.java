@@ -34,7 +34,8 @@ public final class HitAddresses {
         for (byte[] key : fetch.hitKeys()) {
             Candidate hit = new Candidate(input.getInt(), input.getInt(), input.getFloat(), order.decodeKey(key));
             if (hit.segmentIndex() >= segments.size()
-                    || !hasSeqNo(segments.get(hit.segmentIndex()), hit.docId(), order.getSeqNo(hit.values()))) {
+                    || !hasContentSeqNo(
+                            segments.get(hit.segmentIndex()), hit.docId(), order.getContentSeqNo(hit.values()))) {
                 throw new ApiException(
                         ShardSearchRequest.TICK_NOT_HELD_STATUS,
                         "tick_not_held_exception",
@@ -45,11 +46,11 @@ public final class HitAddresses {
         return hits;
     }
 
-    private static boolean hasSeqNo(Segment segment, int docId, long seqNo) {
+    private static boolean hasContentSeqNo(Segment segment, int docId, long contentSeqNo) {
         return docId < segment.data().getMaxDoc()
                 && ShardReadException.readShard(segment.view().getShard(), () -> {
                     Column column = segment.data().findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
-                    return seqNo
+                    return contentSeqNo
                             == (column == null
                                     ? new StoredDocuments(segment.data().getReader()).readContentSeqNo(docId)
                                     : column.readValue(docId, 0));

@@ -47,9 +47,9 @@ final class HitRenderer implements AutoCloseable {
     }
 
     byte[] renderHit(Candidate hit) {
-        long seqNo = order.getSeqNo(hit.values());
+        long contentSeqNo = order.getContentSeqNo(hit.values());
         StoredDocuments.Content content = ShardReadException.readShard(
-                segments.get(hit.segmentIndex()).view().getShard(), () -> readContent(hit, seqNo));
+                segments.get(hit.segmentIndex()).view().getShard(), () -> readContent(hit, contentSeqNo));
         return output.writeNextObject(_ -> {
             JsonGenerator generator = output.getGenerator();
             generator.writeStringProperty("_index", indexName);
@@ -64,7 +64,7 @@ final class HitRenderer implements AutoCloseable {
                         ExternalVersion.FIELD_NAME, content.externalVersion().formatText());
             }
             if (fields.seqNo()) {
-                generator.writeNumberProperty("_seq_no", seqNo).writeNumberProperty("_primary_term", 1);
+                generator.writeNumberProperty("_seq_no", readUpdateSeqNo(hit)).writeNumberProperty("_primary_term", 1);
             }
             if (Float.isNaN(hit.score())) {
                 generator.writeNullProperty("_score");
@@ -85,21 +85,26 @@ final class HitRenderer implements AutoCloseable {
     }
 
     /**
-     * The content's own checksum includes the verified {@code seqNo}, so it covers the content's address as well, and
+     * The content's own checksum includes the verified {@code contentSeqNo}, so it covers the content's address as well, and
      * the block checksums would add nothing. It also guards the backward seeks, which Lucene supports for dense
      * values without promising them. After a failure, new values are opened, and the block checksums identify the file.
      */
-    private StoredDocuments.Content readContent(Candidate hit, long seqNo) throws IOException {
+    private StoredDocuments.Content readContent(Candidate hit, long contentSeqNo) throws IOException {
         Segment segment = segments.get(hit.segmentIndex());
         BinaryDocValues known = sources[hit.segmentIndex()];
         BinaryDocValues values = known == null ? segment.data().acquireSources() : known;
         sources[hit.segmentIndex()] = values;
         StoredDocuments documents = new StoredDocuments(segment.data().getReader());
         try {
-            return BlockChecksums.readUnverified(() -> documents.readContent(values, hit.docId(), seqNo));
+            return BlockChecksums.readUnverified(() -> documents.readContent(values, hit.docId(), contentSeqNo));
         } catch (IOException | RuntimeException _) {
-            return documents.readContent(hit.docId(), seqNo);
+            return documents.readContent(hit.docId(), contentSeqNo);
         }
+    }
+
+    private long readUpdateSeqNo(Candidate hit) {
+        Segment segment = segments.get(hit.segmentIndex());
+        return segment.callRead(() -> new StoredDocuments(segment.data().getReader()).readUpdateSeqNo(hit.docId()));
     }
 
     @Override

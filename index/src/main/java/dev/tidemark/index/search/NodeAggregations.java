@@ -121,7 +121,9 @@ final class NodeAggregations implements AggregationContext {
 
     @Override
     public CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException {
-        Matcher matcher = getPlans(query).getPlan(segment).openMatcher(DocRange.ofSegment(segment), 0, 0);
+        // A plan may keep matches by segment index, which both states of a segment share.
+        QueryPlans queryPlans = segment.hasEarlierState() ? new QueryPlans(planners, query, false) : getPlans(query);
+        Matcher matcher = queryPlans.getPlan(segment).openMatcher(DocRange.ofSegment(segment), 0, 0);
         return (docIds, count) -> matcher == null || count == 0 ? 0 : matcher.retainMatches(docIds, count);
     }
 

@@ -1,9 +1,9 @@
 package dev.tidemark.index.search;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.ApiException;
-import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.index.segment.ContentCache;
+import dev.tidemark.index.segment.SegmentContent;
+import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.ObjectMapping;
 import dev.tidemark.mapping.ObjectMapping.Dynamic;
@@ -11,13 +11,13 @@ import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.mapping.UnmappedPaths;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
@@ -33,18 +33,13 @@ import org.jspecify.annotations.Nullable;
 /** Refuses a field pattern while a live document of {@code views} has an unmapped field that the pattern could select. */
 record UnmappedFieldCheck(List<ShardView> views, boolean hasPendingMappingFilter, SearchDeadline deadline) {
     private static final int MAX_CACHED_BYTES = 8 << 20;
-    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
     private static final int SCAN_STEP_DOCUMENT_COUNT = 4096;
 
-    private static final Cache<ScanKey, Scan> SCANS = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_BYTES)
-            .<ScanKey, Scan>weigher((key, scan) -> ENTRY_OVERHEAD_BYTES
-                    + Character.BYTES * key.prefix().length()
-                    + Integer.BYTES * scan.docIds().length)
-            .executor(Runnable::run)
-            .build();
-
-    private record ScanKey(Object segment, String prefix) {}
+    private static final ContentCache<String, Scan> SCANS = new ContentCache<>(
+            MAX_CACHED_BYTES,
+            Duration.ofDays(1),
+            (prefix, scan) -> (long) Character.BYTES * prefix.length() + (long) Integer.BYTES * scan.docIds().length);
 
     /** Of a segment's first {@code documentCount} documents, {@code docIds} have a selectable path. They include deleted ones. */
     private record Scan(int documentCount, int[] docIds) {}
@@ -142,16 +137,13 @@ record UnmappedFieldCheck(List<ShardView> views, boolean hasPendingMappingFilter
      * after a timeout or at a later tick, continue the scan.
      */
     private @Nullable String findStoredPath(LeafReader segment, Schema schema, String prefix) throws IOException {
-        ScanKey key = new ScanKey(
-                FilterLeafReader.unwrap(segment) instanceof MemoryReader memory
-                        ? memory.getSegmentBytes()
-                        : segment.getCoreCacheHelper().getKey(),
-                prefix);
-        StoredDocuments documents = new StoredDocuments(segment);
-        BinaryDocValues sources = DocValues.getBinary(segment, StoredDocuments.SOURCE_FIELD);
+        // An attribute update changes no path.
+        SegmentContent content = SegmentState.resolveState(segment).getContent();
+        StoredDocuments documents = new StoredDocuments(content.getReader());
+        BinaryDocValues sources = DocValues.getBinary(content.getReader(), StoredDocuments.SOURCE_FIELD);
         Scan scan = new Scan(0, new int[0]);
         while (true) {
-            Scan cached = SCANS.getIfPresent(key);
+            Scan cached = SCANS.findValue(content, prefix);
             if (cached != null && cached.documentCount() >= scan.documentCount()) {
                 scan = cached;
             }
@@ -178,11 +170,11 @@ record UnmappedFieldCheck(List<ShardView> views, boolean hasPendingMappingFilter
                 }
             } finally {
                 scan = new Scan(docId, docIds.build().toArray());
-                SCANS.asMap()
-                        .merge(
-                                key,
-                                scan,
-                                (known, added) -> known.documentCount() < added.documentCount() ? added : known);
+                SCANS.mergeValue(
+                        content,
+                        prefix,
+                        scan,
+                        (known, added) -> known.documentCount() < added.documentCount() ? added : known);
             }
         }
     }

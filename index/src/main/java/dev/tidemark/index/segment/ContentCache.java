@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.function.ToLongBiFunction;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ public final class ContentCache<K, V> {
 
     public @Nullable V findValue(SegmentContent content, K key) {
         return entries.getIfPresent(new EntryKey<>(content.getKey(), key));
+    }
+
+    /** Stores {@code value}, or what {@code merger} returns for the stored value and {@code value}. */
+    public void mergeValue(SegmentContent content, K key, V value, BinaryOperator<V> merger) {
+        entries.asMap().merge(new EntryKey<>(content.getKey(), key), value, merger);
     }
 
     /** Calls {@code loader} without a lock if the value is absent. Racing threads all return the first stored value. */

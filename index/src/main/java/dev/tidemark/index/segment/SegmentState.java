@@ -5,12 +5,12 @@ import dev.tidemark.index.updates.SegmentUpdates;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -155,12 +155,12 @@ public final class SegmentState {
         return key;
     }
 
-    /** Compares the live documents, and the doc values of {@code fieldNames}. The cost is that of sorting the changes. */
-    public Difference compareWith(StateKey earlier, Collection<String> fieldNames) {
+    /** Compares the live documents, and the doc values of the fields that {@code fieldFilter} selects. The cost is that of sorting the changes. */
+    public Difference compareWith(StateKey earlier, Predicate<String> fieldFilter) {
         if (earlier.lineageId != key.lineageId) {
             return new Difference.Unknown();
         }
-        if (earlier.deletionCount == key.deletionCount && hasSameValues(earlier, fieldNames)) {
+        if (key.countChanges(earlier, fieldFilter) == 0) {
             return new Difference.Unchanged();
         }
         ChangeLog.Changes deletions = earlier.isBefore(key) ? history.copyDeletions(earlier, key) : null;
@@ -168,8 +168,8 @@ public final class SegmentState {
             return new Difference.Unknown();
         }
         Map<String, ChangeLog.Changes> changesByField = new HashMap<>();
-        for (String fieldName : fieldNames) {
-            if (earlier.getUpdateCount(fieldName) != key.getUpdateCount(fieldName)) {
+        for (String fieldName : key.updateCounts.keySet()) {
+            if (fieldFilter.test(fieldName) && earlier.getUpdateCount(fieldName) != key.getUpdateCount(fieldName)) {
                 ChangeLog.Changes changes = history.copyUpdates(fieldName, earlier, key);
                 if (changes == null) {
                     return new Difference.Unknown();
@@ -199,15 +199,6 @@ public final class SegmentState {
      */
     public boolean readDeletions(int earlierDeletedCount, int[] docIds) {
         return history.readLastDeletions(key, reader.numDeletedDocs() - earlierDeletedCount, docIds);
-    }
-
-    private boolean hasSameValues(StateKey other, Collection<String> fieldNames) {
-        for (String fieldName : fieldNames) {
-            if (other.getUpdateCount(fieldName) != key.getUpdateCount(fieldName)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Returns null if the derived index has no version for this state, or if that has expired. */

@@ -1,6 +1,7 @@
 package dev.tidemark.index.segment;
 
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Identifies a {@link SegmentState} for {@link SegmentState#compareWith}. It keeps no reader or log reachable. */
 public final class StateKey {
@@ -30,6 +31,19 @@ public final class StateKey {
     /** Returns an id that comparable states share. A value that is stored under it must include its {@code StateKey}. */
     public long getLineageId() {
         return lineageId;
+    }
+
+    /** Returns the number of deletions, and of updates of the fields that {@code fieldFilter} selects, between two states of one lineage, in either order. */
+    public long countChanges(StateKey other, Predicate<String> fieldFilter) {
+        if (isBefore(other)) {
+            return other.countChanges(this, fieldFilter);
+        }
+        long changeCount = deletionCount - other.deletionCount;
+        for (String fieldName : updateCounts.keySet()) {
+            changeCount +=
+                    fieldFilter.test(fieldName) ? getUpdateCount(fieldName) - other.getUpdateCount(fieldName) : 0;
+        }
+        return changeCount;
     }
 
     long getUpdateCount(String fieldName) {

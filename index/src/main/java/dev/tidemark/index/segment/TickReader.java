@@ -1,11 +1,14 @@
 package dev.tidemark.index.segment;
 
 import dev.tidemark.index.updates.SegmentUpdates;
+import dev.tidemark.mapping.StalePoints;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PointValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,19 @@ final class TickReader extends FilterLeafReader {
         return stored == null || updates == null || !state.hasUpdates(fieldName)
                 ? stored
                 : UpdatedDocValues.overlaySortedNumeric(stored, updates.openValues(fieldName));
+    }
+
+    @Override
+    public @Nullable DocValuesSkipper getDocValuesSkipper(String fieldName) throws IOException {
+        return state.hasUpdates(fieldName) ? null : in.getDocValuesSkipper(fieldName);
+    }
+
+    @Override
+    public @Nullable PointValues getPointValues(String fieldName) throws IOException {
+        PointValues stored = in.getPointValues(fieldName);
+        return stored == null || !state.hasUpdates(fieldName)
+                ? stored
+                : new StalePoints(in, stored, state::iterateUpdatedDocuments);
     }
 
     @Override

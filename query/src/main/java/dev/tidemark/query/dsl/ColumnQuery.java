@@ -1,10 +1,14 @@
 package dev.tidemark.query.dsl;
 
+import dev.tidemark.mapping.StalePoints;
 import java.io.IOException;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.ConstantScoreWeight;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +33,36 @@ public final class ColumnQuery extends Query {
 
     @Override
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
-        return searcher.createWeight(searcher.rewrite(condition.createLuceneQuery(indexed)), scoreMode, boost);
+        Query luceneQuery = condition.createLuceneQuery(indexed);
+        Weight luceneWeight = searcher.createWeight(searcher.rewrite(luceneQuery), scoreMode, boost);
+        return new ConstantScoreWeight(this, boost) {
+            @Override
+            public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
+                StalePoints points = findStalePoints(leaf);
+                if (points == null) {
+                    return luceneWeight.scorerSupplier(leaf);
+                }
+                ScorerSupplier storedMatches = luceneQuery
+                        .createWeight(searcher, ScoreMode.COMPLETE_NO_SCORES, 1)
+                        .scorerSupplier(points.getStoredSegment().getContext());
+                return new StalePointsScorerSupplier(
+                        condition, leaf.reader(), storedMatches, points.iterateUpdatedDocuments(), score());
+            }
+
+            @Override
+            public int count(LeafReaderContext leaf) throws IOException {
+                return findStalePoints(leaf) == null ? luceneWeight.count(leaf) : -1;
+            }
+
+            @Override
+            public boolean isCacheable(LeafReaderContext leaf) {
+                return false;
+            }
+        };
+    }
+
+    private @Nullable StalePoints findStalePoints(LeafReaderContext leaf) throws IOException {
+        return leaf.reader().getPointValues(condition.fieldName()) instanceof StalePoints points ? points : null;
     }
 
     @Override

@@ -20,6 +20,10 @@ public final class DeferredRewriteQuery extends Query {
         this.query = query;
     }
 
+    Query getQuery() {
+        return query;
+    }
+
     @Override
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
         return searcher.createWeight(searcher.rewrite(query), scoreMode, boost);

@@ -25,7 +25,7 @@ sealed interface Aggregator permits MetricAggregator, CountAggregator, BucketAgg
         throw new UnsupportedOperationException();
     }
 
-    /** Adds a saved result. {@code parents} has the ordinal here of each of its parent buckets. */
+    /** Adds a saved result. {@code parents} has the ordinal here of each of its parent buckets, or -1 for an empty one. */
     default void addResult(SegmentResult result, int[] parents) {
         throw new UnsupportedOperationException();
     }

@@ -34,7 +34,7 @@ final class AggregatorTree {
 
     Aggregator createAggregator(Aggregation aggregation) {
         return switch (aggregation) {
-            case MetricAggregation metric -> new MetricAggregator(metric.getInput(), false);
+            case MetricAggregation metric -> new MetricAggregator(keySources.registerInput(metric.getInput()), false);
             case ExtendedStatsAggregation stats ->
                 new MomentAggregator(List.of(
                         new MetricAggregator(stats.getInput(), false), new MetricAggregator(stats.getInput(), true)));

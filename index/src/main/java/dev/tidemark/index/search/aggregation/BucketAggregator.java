@@ -138,18 +138,23 @@ final class BucketAggregator implements Aggregator {
     public void addResult(SegmentResult result, int[] parents) {
         int bucketCount = result.keys().getLength();
         int[] childParents = new int[children.isEmpty() ? 0 : bucketCount];
-        for (int start = 0; start < bucketCount; start += RowBlock.CAPACITY) {
-            int count = Math.min(RowBlock.CAPACITY, bucketCount - start);
-            for (int i = 0; i < count; i++) {
-                scratch[i] = parents[result.getParent(start + i)];
-                keys.values[i] = result.keys().getValue(start + i);
+        Arrays.fill(childParents, -1);
+        for (int bucket = 0; bucket < bucketCount; ) {
+            int count = 0;
+            // A bucket that deletions or updates have emptied must not count against the limit.
+            for (; bucket < bucketCount && count < RowBlock.CAPACITY; bucket++) {
+                if (result.counts().getValue(bucket) > 0) {
+                    scratch[count] = parents[result.getParent(bucket)];
+                    keys.values[count] = result.keys().getValue(bucket);
+                    keys.rows[count++] = bucket;
+                }
             }
             assignOrdinals(scratch, keys.values, count, ordinals);
             for (int i = 0; i < count; i++) {
-                docCounts[ordinals[i]] += result.counts().getValue(start + i);
-            }
-            if (!children.isEmpty()) {
-                System.arraycopy(ordinals, 0, childParents, start, count);
+                docCounts[ordinals[i]] += result.counts().getValue(keys.rows[i]);
+                if (childParents.length > 0) {
+                    childParents[keys.rows[i]] = ordinals[i];
+                }
             }
         }
         for (int i = 0; i < children.size(); i++) {
@@ -217,12 +222,12 @@ final class BucketAggregator implements Aggregator {
                         .toList());
     }
 
-    /** Returns for each of {@code parents} the ordinals of its buckets, without those that deletions have emptied. */
+    /** Returns for each of {@code parents} the ordinals of its buckets. */
     private int[][] groupByParent(int[] parents) {
         int parentCount = Arrays.stream(parents).max().orElse(-1) + 1;
         int[] remainingCounts = new int[parentCount];
         for (int ordinal = 0; ordinal < table.bucketCount; ordinal++) {
-            if (table.parents[ordinal] < parentCount && docCounts[ordinal] > 0) {
+            if (table.parents[ordinal] < parentCount) {
                 remainingCounts[table.parents[ordinal]]++;
             }
         }
@@ -234,7 +239,7 @@ final class BucketAggregator implements Aggregator {
         }
         for (int ordinal = table.bucketCount - 1; ordinal >= 0; ordinal--) {
             int parent = table.parents[ordinal];
-            if (parent < parentCount && byParent[parent] != null && docCounts[ordinal] > 0) {
+            if (parent < parentCount && byParent[parent] != null) {
                 byParent[parent][--remainingCounts[parent]] = ordinal;
             }
         }

@@ -56,7 +56,7 @@ final class CountAggregator implements Aggregator {
     private ValueReader openSegment(CachedSegment segment) throws IOException {
         if (aggregation.isKeyword() && aggregation.getSampleSize() > 0) {
             termHashes = new TermHashes(
-                    segment.getReader(),
+                    segment.getState().getContent(),
                     aggregation.getFieldName(),
                     Objects.requireNonNullElse(aggregation.getMissingValue(), 0L));
         }

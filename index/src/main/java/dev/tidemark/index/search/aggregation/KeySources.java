@@ -4,9 +4,11 @@ import dev.tidemark.query.aggregation.BucketAggregation;
 import dev.tidemark.query.aggregation.DateHistogramAggregation;
 import dev.tidemark.query.aggregation.FiltersAggregation;
 import dev.tidemark.query.aggregation.HistogramAggregation;
+import dev.tidemark.query.aggregation.NumericValues;
 import dev.tidemark.query.aggregation.RangeAggregation;
 import dev.tidemark.query.aggregation.SingleBucketAggregation;
 import dev.tidemark.query.aggregation.TermsAggregation;
+import dev.tidemark.query.dsl.MatchFields;
 import dev.tidemark.query.dsl.ShardDependentQuery;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -19,6 +21,10 @@ import tools.jackson.databind.JsonNode;
 /** The key source of each bucket aggregation of one pass. Its aggregator trees share them, so that their keys agree. Not thread-safe. */
 final class KeySources {
     final AggregationContext context;
+
+    /** The numeric fields that the pass reads, in its query, filters, keys and metrics. */
+    final MatchFields readFields = new MatchFields();
+
     private final IdentityHashMap<BucketAggregation, KeySource> sources = new IdentityHashMap<>(4);
     private final List<TermKeys> termKeys = new ArrayList<>();
     private final List<Query> filters = new ArrayList<>();
@@ -35,13 +41,17 @@ final class KeySources {
         return switch (aggregation) {
             case TermsAggregation terms ->
                 terms.getNumericInput() != null
-                        ? new NumericKeys(terms.getNumericInput())
+                        ? new NumericKeys(registerInput(terms.getNumericInput()))
                         : createTermKeys(terms.getFieldName(), terms.getMissingTerm());
-            case RangeAggregation range -> new RangeKeys(range.getInput(), range.getRanges());
-            case HistogramAggregation histogram ->
-                new HistogramKeySource(histogram, context.allowsLargeHistogramKeys());
-            case DateHistogramAggregation histogram ->
-                new DateHistogramKeySource(histogram, new RoundingCache(histogram.getRounding()));
+            case RangeAggregation range -> new RangeKeys(registerInput(range.getInput()), range.getRanges());
+            case HistogramAggregation histogram -> {
+                registerInput(histogram.getInput());
+                yield new HistogramKeySource(histogram, context.allowsLargeHistogramKeys());
+            }
+            case DateHistogramAggregation histogram -> {
+                registerInput(histogram.getInput());
+                yield new DateHistogramKeySource(histogram, new RoundingCache(histogram.getRounding()));
+            }
             case FiltersAggregation multiple -> new FilterKeys(multiple, this);
             case SingleBucketAggregation single -> createSingleKey(Objects.requireNonNull(single.getFilter()));
         };
@@ -55,6 +65,12 @@ final class KeySources {
             // No one else writes the keys' values, so they stay 0.
             return (docIds, count, keys) -> keys.count = rowFilter.selectRows(docIds, count, keys.rows);
         };
+    }
+
+    /** Adds the field of {@code input} to {@link #readFields}, and returns {@code input}. */
+    NumericValues registerInput(NumericValues input) {
+        readFields.addField(input.fieldName());
+        return input;
     }
 
     Query parseFilter(JsonNode filter) {

@@ -90,8 +90,10 @@ final class MetricAggregator implements Aggregator {
     public void addResult(SegmentResult result, int[] parents) {
         growArrays(parents, parents.length);
         for (int i = 0; i < Math.min(parents.length, result.counts().getLength()); i++) {
-            counts[parents[i]] += result.counts().getValue(i);
-            Statistics.addSet(statistics, parents[i], result.statistics(), i);
+            if (parents[i] >= 0) {
+                counts[parents[i]] += result.counts().getValue(i);
+                Statistics.addSet(statistics, parents[i], result.statistics(), i);
+            }
         }
     }
 

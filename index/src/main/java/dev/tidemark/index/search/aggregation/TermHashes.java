@@ -1,16 +1,14 @@
 package dev.tidemark.index.search.aggregation;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
+import dev.tidemark.index.segment.ContentCache;
+import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.query.aggregation.CountAggregation;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.time.Duration;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
 
 /** The hashes of a keyword field's terms in one segment. Searches share them, since decoding a term is slow. Not thread-safe. */
@@ -19,20 +17,13 @@ final class TermHashes {
     private static final int TERMS_PER_BLOCK = 64;
 
     private static final long MAX_CACHED_BYTES = FixedPool.TERM_HASHES.getBytes();
-    private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     /** Opaque access makes the reads and writes of an element atomic. */
     private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
 
     /** By ordinal, the hash or 0. Racing threads fill an array on demand, with equal values. */
-    private static final Cache<CacheKey, long[]> CACHE = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_BYTES)
-            .weigher((CacheKey _, long[] hashes) -> hashes.length * Long.BYTES + ENTRY_OVERHEAD_BYTES)
-            .expireAfterAccess(Duration.ofMinutes(1))
-            .executor(Runnable::run)
-            .build();
-
-    private record CacheKey(IndexReader.CacheKey segment, String fieldName) {}
+    private static final ContentCache<String, long[]> CACHE = new ContentCache<>(
+            MAX_CACHED_BYTES, Duration.ofMinutes(1), (_, hashes) -> (long) hashes.length * Long.BYTES);
 
     private final SortedSetDocValues terms;
     private final long missingHash;
@@ -40,15 +31,12 @@ final class TermHashes {
     /** Covers only the first ordinals of a dictionary that is too large for the cache. */
     private final long[] hashes;
 
-    TermHashes(LeafReader segment, String fieldName, long missingHash) throws IOException {
+    TermHashes(SegmentContent segment, String fieldName, long missingHash) throws IOException {
         this.missingHash = missingHash;
-        terms = DocValues.getSortedSet(segment, fieldName);
+        terms = DocValues.getSortedSet(segment.getReader(), fieldName);
         int length = (int) Math.min(terms.getValueCount(), MAX_CACHED_BYTES / 8 / Long.BYTES);
-        IndexReader.CacheHelper helper = segment.getCoreCacheHelper();
-        // An in-memory segment has no cache key, and does not compress its terms.
-        hashes = helper == null
-                ? new long[0]
-                : CACHE.get(new CacheKey(helper.getKey(), fieldName), _ -> new long[length]);
+        // An in-memory segment's ordinals change, and it does not compress its terms.
+        hashes = segment.isInMemory() ? new long[0] : CACHE.loadValue(segment, fieldName, _ -> new long[length]);
     }
 
     /** Replaces the first {@code count} {@code ordinals} with hashes. A negative one stands for the missing term. */

@@ -1,10 +1,10 @@
 package dev.tidemark.index.search.aggregation;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.segment.ContentCache;
+import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.query.aggregation.TermList;
 import dev.tidemark.query.aggregation.TermPool;
 import java.io.IOException;
@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.TermsEnum;
@@ -30,19 +29,13 @@ final class TermKeys implements KeySource {
     private static final int TERMS_PER_LOOKUP = 16;
 
     private static final long MAX_CACHED_BYTES = FixedPool.TERM_KEYS.getBytes();
-    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
     private static final int MAX_COUNTED_TERM_COUNT = 1 << 14;
     private static final long MISSING_ORDINAL = -1;
 
     /** By ordinal, one more than the term's number, or 0. Racing threads fill an array on demand, with equal values. */
-    private static final Cache<CacheKey, int[]> NUMBERS = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_BYTES)
-            .weigher((CacheKey _, int[] numbers) -> numbers.length * Integer.BYTES + ENTRY_OVERHEAD_BYTES)
-            .expireAfterAccess(Duration.ofMinutes(1))
-            .executor(Runnable::run)
-            .build();
-
-    private record CacheKey(IndexReader.CacheKey segment, long numberingId) {}
+    private static final ContentCache<Long, int[]> NUMBERS = new ContentCache<>(
+            MAX_CACHED_BYTES, Duration.ofMinutes(1), (_, numbers) -> (long) numbers.length * Integer.BYTES);
 
     final TermNumbering numbering;
     private final String fieldName;
@@ -83,7 +76,7 @@ final class TermKeys implements KeySource {
     @Override
     public KeyReader openSegment(CachedSegment segment) throws IOException {
         ValueReader reader = new ValueReader(segment, fieldName, true, missingKey == null ? null : MISSING_ORDINAL);
-        Dictionary dictionary = new Dictionary(segment.getReader());
+        Dictionary dictionary = new Dictionary(segment.getState().getContent());
         if (reader.isSingleValued()) {
             Column column = reader.getColumn();
             return new KeyReader() {
@@ -127,17 +120,16 @@ final class TermKeys implements KeySource {
         private @Nullable SortedSetDocValues docValues;
         private int lookupCount;
 
-        Dictionary(LeafReader segment) throws IOException {
-            this.segment = segment;
-            IndexReader.CacheHelper helper = segment.getCoreCacheHelper();
-            CacheKey key = helper == null ? null : new CacheKey(helper.getKey(), numbering.id);
-            int[] cached = key == null ? new int[0] : NUMBERS.getIfPresent(key);
-            if (cached == null) {
-                long termCount = getDocValues().getValueCount();
-                cached = new int[termCount * Integer.BYTES > MAX_CACHED_BYTES / 4 ? 0 : (int) termCount];
-                NUMBERS.put(Objects.requireNonNull(key), cached);
-            }
-            numbers = cached;
+        Dictionary(SegmentContent content) throws IOException {
+            segment = content.getReader();
+            numbers = content.isInMemory()
+                    ? new int[0]
+                    : NUMBERS.loadValue(content, numbering.id, _ -> allocateNumbers());
+        }
+
+        private int[] allocateNumbers() throws IOException {
+            long termCount = getDocValues().getValueCount();
+            return new int[termCount * Integer.BYTES > MAX_CACHED_BYTES / 4 ? 0 : (int) termCount];
         }
 
         /** Replaces the first {@code count} {@code ordinals} with their keys. */

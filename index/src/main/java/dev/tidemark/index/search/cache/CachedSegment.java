@@ -4,6 +4,8 @@ import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.paths.PathKey;
 import dev.tidemark.index.paths.PathVersion;
+import dev.tidemark.index.segment.Difference;
+import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.Objects;
@@ -14,8 +16,6 @@ import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +26,7 @@ public final class CachedSegment {
     private final int index;
     private final LeafReaderContext leaf;
     private final LeafReader reader;
+    private final SegmentState state;
     /** Null if no document is deleted. */
     private final long @Nullable [] liveWords;
 
@@ -51,19 +52,25 @@ public final class CachedSegment {
         reader = leaf.reader();
         memory = FilterLeafReader.unwrap(reader) instanceof MemoryReader unwrapped ? unwrapped : null;
         maxDoc = reader.maxDoc();
-        liveWords = copyLiveWords(reader);
+        state = SegmentState.resolveState(reader);
+        liveWords = state.getLiveWords();
         sorted = reader.getMetaData().sort() != null;
     }
 
-    private static long @Nullable [] copyLiveWords(LeafReader reader) {
-        Bits liveDocs = reader.getLiveDocs();
-        if (liveDocs == null || liveDocs instanceof FixedBitSet) {
-            return liveDocs == null ? null : ((FixedBitSet) liveDocs).getBits();
-        }
-        FixedBitSet copy = new FixedBitSet(reader.maxDoc());
-        copy.set(0, reader.maxDoc());
-        liveDocs.applyMask(copy, 0);
-        return copy.getBits();
+    /** Returns this segment with the values of {@link Difference.Changed#earlier}. It needs plans of its own. */
+    public CachedSegment withEarlierState(SegmentState earlier) {
+        return earlier.equals(state)
+                ? this
+                : new CachedSegment(shard, index, earlier.getReader().getContext(), entries);
+    }
+
+    /** Returns whether this is a result of {@link #withEarlierState}, instead of one of the shard's segments. */
+    public boolean hasEarlierState() {
+        return !equals(shard.getSegments().get(index));
+    }
+
+    public SegmentState getState() {
+        return state;
     }
 
     public CachedShard getShard() {
@@ -98,6 +105,12 @@ public final class CachedSegment {
 
     /** Returns the copy of a numeric field's values, or of a keyword field's ordinals. */
     public @Nullable Column findColumn(String fieldName) throws IOException {
+        if (state.hasUpdates(fieldName)) {
+            return null;
+        }
+        if (fieldName.equals(StoredDocuments.UPDATE_SEQ_NO_FIELD)) {
+            return findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
+        }
         if (memory != null) {
             MemoryReader.DenseValues values = memory.findDenseValues(fieldName);
             return values == null
@@ -123,7 +136,9 @@ public final class CachedSegment {
     }
 
     public @Nullable ValueIndex findValueIndex(String fieldName, boolean geoPoints) throws IOException {
-        return (ValueIndex) shard.findCopy(this, fieldName, geoPoints ? CopyKind.GEO_INDEX : CopyKind.NUMBER_INDEX);
+        return state.hasUpdates(fieldName)
+                ? null
+                : (ValueIndex) shard.findCopy(this, fieldName, geoPoints ? CopyKind.GEO_INDEX : CopyKind.NUMBER_INDEX);
     }
 
     /** Returns the values of {@link StoredDocuments#SOURCE_FIELD}, at any position. */

@@ -119,13 +119,17 @@ public final class LiveSearcher extends ShardSearcher {
 
     public LeafWeight createCachedWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
         IndexSearcher searcher = new LiveSearcher(new IndexSearcher(getCachedReader()), shard, deadlineCheck, terms);
-        return new LeafWeight(searcher.createWeight(query, scoreMode, boost), searcher.getLeafContexts());
+        return new LeafWeight(
+                searcher.createWeight(query, scoreMode, boost), searcher.getLeafContexts(), deadlineCheck);
     }
 
     /** A weight, and the leaves that it was created for, in the order of the shard's segments. */
-    public record LeafWeight(Weight weight, List<LeafReaderContext> leaves) {
+    public record LeafWeight(Weight weight, List<LeafReaderContext> leaves, Runnable deadlineCheck) {
         public @Nullable ScorerSupplier openSupplier(CachedSegment segment) throws IOException {
-            return weight.scorerSupplier(leaves.get(segment.getIndex()));
+            return weight.scorerSupplier(
+                    segment.hasEarlierState()
+                            ? new CachedReader(segment, deadlineCheck).getContext()
+                            : leaves.get(segment.getIndex()));
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.sort;
 
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.mapping.StoredDocuments;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,16 +11,18 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * A total order of hits: the requested columns, then those of the index sort, which end with {@code _seq_no}. Ties
+ * A total order of hits: the requested columns, then those of the index sort, which end with the content position. Ties
  * therefore break alike on every replica, and inside one sorted segment they break by doc id.
  */
 public final class HitOrder {
+    static final SortColumn CONTENT_SEQ_NO = new SortColumn.SeqNo(StoredDocuments.CONTENT_SEQ_NO_FIELD, false);
+    private static final SortColumn UPDATE_SEQ_NO = new SortColumn.SeqNo(StoredDocuments.UPDATE_SEQ_NO_FIELD, false);
     private static final SortColumn RELEVANCE = new SortColumn.Score(true);
 
     final SortColumn[] columns;
     final Object @Nullable [] searchAfter;
 
-    /** Whether every sorted segment holds its documents in this order. */
+    /** Whether every {@linkplain #isSorted sorted} segment holds its documents in this order. */
     final boolean indexOrder;
 
     /** Whether the only requested column is the descending score. */
@@ -32,7 +36,8 @@ public final class HitOrder {
 
     private final int requestedCount;
     private final int scoreIndex;
-    private final int seqNoIndex;
+    private final int contentSeqNoIndex;
+    private final boolean readsUpdateSeqNo;
 
     HitOrder(
             List<SortColumn> requested,
@@ -48,19 +53,32 @@ public final class HitOrder {
                 all.add(column);
             }
         }
-        indexOrder = all.size() >= indexColumns.size()
-                && all.subList(0, indexColumns.size()).equals(indexColumns);
+        readsUpdateSeqNo = all.contains(UPDATE_SEQ_NO);
+        List<SortColumn> withoutUpdates = readsUpdateSeqNo
+                ? all.stream()
+                        .map(column -> column.equals(UPDATE_SEQ_NO) ? CONTENT_SEQ_NO : column)
+                        .distinct()
+                        .toList()
+                : all;
+        indexOrder = withoutUpdates.size() >= indexColumns.size()
+                && withoutUpdates.subList(0, indexColumns.size()).equals(indexColumns);
         List<SortColumn> tieBreakers = new ArrayList<>(indexColumns);
-        tieBreakers.remove(all.getFirst());
-        tiesInIndexOrder = all.subList(1, all.size()).equals(tieBreakers);
+        tieBreakers.remove(withoutUpdates.getFirst());
+        tiesInIndexOrder = withoutUpdates.subList(1, withoutUpdates.size()).equals(tieBreakers);
         indexColumn = indexColumns.getFirst();
-        seqNoIndex = all.indexOf(indexColumns.getLast());
+        contentSeqNoIndex = all.indexOf(indexColumns.getLast());
         columns = all.toArray(SortColumn[]::new);
         this.searchAfter = searchAfter;
     }
 
-    public long getSeqNo(Object[] values) {
-        return (Long) values[seqNoIndex];
+    public long getContentSeqNo(Object[] values) {
+        return (Long) values[contentSeqNoIndex];
+    }
+
+    /** Returns whether {@link #indexOrder} and {@link #tiesInIndexOrder} hold for {@code segment}. They equate a document's two positions. */
+    boolean isSorted(CachedSegment segment) {
+        return segment.isSorted()
+                && !(readsUpdateSeqNo && segment.getState().hasUpdates(StoredDocuments.UPDATE_SEQ_NO_FIELD));
     }
 
     boolean needsScores() {

@@ -193,7 +193,7 @@ public final class HitSelector {
         private SegmentSelector(CachedSegment segment, int segmentIndex) {
             this.segment = segment;
             this.segmentIndex = segmentIndex;
-            boolean sorted = segment.isSorted();
+            boolean sorted = order.isSorted(segment);
             bestFirst = sorted && followsIndexSort() && !hits.tracksScores();
             tiesBreakByDocId = sorted && order.tiesInIndexOrder;
         }

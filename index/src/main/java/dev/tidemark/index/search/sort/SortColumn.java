@@ -166,19 +166,25 @@ public sealed interface SortColumn
         }
     }
 
-    /** The position of the document's last write. It is unique, and the same on every replica. */
-    record SeqNo(boolean descending) implements SortColumn {
+    /**
+     * A log position of the document. It is unique, and the same on every replica.
+     *
+     * @param fieldName {@link StoredDocuments#CONTENT_SEQ_NO_FIELD} or {@link StoredDocuments#UPDATE_SEQ_NO_FIELD}
+     */
+    record SeqNo(String fieldName, boolean descending) implements SortColumn {
         @Override
         public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
-            Column column = segment.findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
-            return column == null
-                    ? new StoredDocuments(segment.getReader())::readContentSeqNo
-                    : new ColumnReader(column, 0);
+            Column column = segment.findColumn(fieldName);
+            if (column != null) {
+                return new ColumnReader(column, 0);
+            }
+            StoredDocuments documents = new StoredDocuments(segment.getReader());
+            return segment.getState().hasUpdates(fieldName) ? documents::readUpdateSeqNo : documents::readContentSeqNo;
         }
 
         @Override
         public Query createFilter(@Nullable Object lowest, @Nullable Object highest) {
-            return new ColumnQuery(createRange(StoredDocuments.CONTENT_SEQ_NO_FIELD, lowest, highest), false);
+            return new ColumnQuery(createRange(fieldName, lowest, highest), false);
         }
 
         @Override

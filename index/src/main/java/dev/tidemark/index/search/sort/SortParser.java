@@ -42,7 +42,7 @@ public final class SortParser {
             }
             List<SortColumn> indexColumns = new ArrayList<>();
             schema.getSortKeys().forEach(key -> indexColumns.add(createColumn(key)));
-            indexColumns.add(new SortColumn.SeqNo(false));
+            indexColumns.add(HitOrder.CONTENT_SEQ_NO);
             return new HitOrder(
                     requested,
                     SortElement.isRelevanceOrder(elements),
@@ -69,7 +69,8 @@ public final class SortParser {
     private SortColumn parseColumn(String name, boolean descending, JsonObjectReader options) {
         SortColumn column = switch (name) {
             case "_score" -> new SortColumn.Score(descending);
-            case "_doc", "_shard_doc", StoredDocuments.CONTENT_SEQ_NO_FIELD -> new SortColumn.SeqNo(descending);
+            case "_doc", "_shard_doc" -> new SortColumn.SeqNo(StoredDocuments.CONTENT_SEQ_NO_FIELD, descending);
+            case "_seq_no" -> new SortColumn.SeqNo(StoredDocuments.UPDATE_SEQ_NO_FIELD, descending);
             case StoredDocuments.ID_FIELD -> new TermColumn(name, false, descending, false, TermColumn.MISSING_HIGHEST);
             case "_geo_distance" -> parseDistanceColumn(options, descending);
             default -> parseFieldColumn(name, options, descending);
