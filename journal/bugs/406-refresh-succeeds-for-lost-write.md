@@ -16,4 +16,6 @@ It then answered 201, and a get returned 404.
 
 **Cost.** One more read of the point for each index of a request with `refresh`; not measured.
 
-**Lead.** A bulk that is sent in parts, and a `_delete_by_query`, wait only for their highest position, which is also the bulk's header. By reading, if a restore falls between two parts, a later part hides the loss of an earlier one.
+**Requests in several parts.** A large bulk and a `_delete_by_query` wait only for their highest position, which is also the bulk's header. By reading, a restore between two parts let the later one hide the loss of the earlier.
+A wait for each part would not have corrected the header. Each part now names the last position before it, and a leader whose history lacks that answers 412 `lost_write_exception`.
+`PrecedingPositionTest` checks the leader; the whole sequence was not run on real processes.

@@ -5,6 +5,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,7 +75,10 @@ final class BulkExecution {
             return CompletableFuture.completedFuture(results);
         }
         return forwarder
-                .sendOperations(subBatch, options)
+                .sendRequest(
+                        new WriteRequest(subBatch, options.forcesRefresh())
+                                .withPrecedingPosition(WriteResult.findLastPosition(results)),
+                        options)
                 .thenComposeAsync(
                         subBatchResults -> {
                             addResults(subBatchEnd, reserveErrors(subBatchResults));

@@ -81,7 +81,6 @@ final class DeleteByQuery {
     private long deletedCount;
     private long conflictCount;
     private long batchCount;
-    private History.Position lastPosition = History.Position.NONE;
 
     DeleteByQuery(RestRequest request, ReadOperations reads, MatchWriter writer, Duration timeout, Settings settings) {
         this.request = request;
@@ -155,7 +154,7 @@ final class DeleteByQuery {
                                 && deletedCount < maxDeletedCount
                                 && !request.isDisconnected()
                         ? deleteRemainingMatches(demand, workers)
-                        : CompletableFuture.completedFuture(lastPosition));
+                        : CompletableFuture.completedFuture(writer.getLastPosition()));
     }
 
     /** Returns the page's hit count. */
@@ -230,8 +229,6 @@ final class DeleteByQuery {
     private void countResults(List<WriteOperation> deletes, List<WriteResult> results) {
         batchCount++;
         matchCount += deletes.size();
-        History.Position position = WriteResult.findLastPosition(results);
-        lastPosition = position.seqNo() > lastPosition.seqNo() ? position : lastPosition;
         for (int i = 0; i < results.size(); i++) {
             ApiError error = results.get(i).error();
             boolean conflict = error != null && error.status() == 409;
@@ -260,7 +257,8 @@ final class DeleteByQuery {
             throw addDeletedCount(new ApiException(
                     504,
                     "timeout_exception",
-                    "the deletes are saved up to seq_no [" + lastPosition.seqNo()
+                    "the deletes are saved up to seq_no ["
+                            + writer.getLastPosition().seqNo()
                             + "], but were not searchable in this region within [timeout]"));
         }
         ObjectNode body = Json.MAPPER

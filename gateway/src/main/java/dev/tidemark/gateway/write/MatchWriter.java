@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.write;
 
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.gateway.http.RestRequest;
@@ -31,6 +32,7 @@ final class MatchWriter {
     private final WriteOptions options;
     private final Executor workers;
     private boolean homeChecksConditions;
+    private History.Position lastPosition = History.Position.NONE;
 
     MatchWriter(
             RestRequest request, HomeClient home, WriteForwarder forwarder, WriteOptions options, Executor workers) {
@@ -101,7 +103,23 @@ final class MatchWriter {
         // The snapshot of an abandoned request may hold what its client has written since.
         return check.thenCompose(_ -> request.confirmConnection())
                 .thenComposeAsync(
-                        _ -> forwarder.sendRequest(new WriteRequest(operations).withIndexCondition(condition), options),
-                        workers);
+                        _ -> forwarder.sendRequest(
+                                new WriteRequest(operations)
+                                        .withIndexCondition(condition)
+                                        .withPrecedingPosition(lastPosition),
+                                options),
+                        workers)
+                .thenApply(this::recordPosition);
+    }
+
+    private List<WriteResult> recordPosition(List<WriteResult> results) {
+        History.Position position = WriteResult.findLastPosition(results);
+        lastPosition = position.seqNo() > lastPosition.seqNo() ? position : lastPosition;
+        return results;
+    }
+
+    /** Returns the position of the last saved write, or {@link History.Position#NONE}. */
+    History.Position getLastPosition() {
+        return lastPosition;
     }
 }

@@ -72,10 +72,6 @@ final class WriteForwarder {
         intervalEndNanos = loop.getNanoTime();
     }
 
-    CompletableFuture<List<WriteResult>> sendOperations(List<WriteOperation> operations, WriteOptions options) {
-        return sendRequest(new WriteRequest(operations, options.forcesRefresh()), options);
-    }
-
     CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, WriteOptions options) {
         return sendSeparately(request, options, classifyRequest(request.operations(), options));
     }

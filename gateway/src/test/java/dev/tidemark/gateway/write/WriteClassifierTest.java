@@ -143,7 +143,7 @@ class WriteClassifierTest implements HomeClient {
                 .toList();
         return count == 1
                 ? forwarder.sendOperation(operations.getFirst(), options)
-                : forwarder.sendOperations(operations, options).thenApply(List::getFirst);
+                : forwarder.sendRequest(new WriteRequest(operations), options).thenApply(List::getFirst);
     }
 
     /** Sends bulks of 100 at random times, and 20 single deletes a second. */

@@ -6,6 +6,7 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.catalog.AliasEditor;
@@ -123,6 +124,18 @@ final class Leader {
     CompletableFuture<WriteResponse> executeWrites(WriteRequest request) {
         if (request.operations().isEmpty()) {
             return deduplicator.executeRequest(request);
+        }
+        History.Position preceding = request.precedingPosition();
+        if (preceding != null
+                && !proposer.getCatalog().history().containsPosition(preceding, proposer.getAppendedSeqNo())) {
+            // A deposed leader lacks the epoch of its successor, and must redirect the request instead.
+            return probeCommitPosition().thenApply(_ -> {
+                throw new ApiException(
+                        412,
+                        "lost_write_exception",
+                        "the operation was not executed, because home has lost an earlier write of the same request, at seq_no ["
+                                + preceding.seqNo() + "]; repeat the whole request");
+            });
         }
         return lostWriteDetector.admitRequest(() -> {
             lostHistoryGuard.maybeSkipPositions();

@@ -1,6 +1,7 @@
 package dev.tidemark.protocol.home;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.transport.Request;
 import java.util.List;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param delivery set by {@link WriteSender}; without it, the leader executes nothing and returns its timestamp
  * @param indexCondition an operation fails unless this holds at its position. A leader of release 0.3.0 ignores it.
  * @param lowPriority whether the priority is {@link WritePriority#LOW}. A leader of release 0.3.0 ignores it.
+ * @param precedingPosition the last write of the earlier parts of the same client request. A leader whose history lacks it answers 412, so the
+ *     last position of all parts implies the others. A leader of release 0.3.0 ignores it.
  */
 public record WriteRequest(
         List<WriteOperation> operations,
@@ -22,7 +25,8 @@ public record WriteRequest(
         boolean coalesced,
         @Nullable WriteDelivery delivery,
         @Nullable IndexCondition indexCondition,
-        boolean lowPriority)
+        boolean lowPriority,
+        History.@Nullable Position precedingPosition)
         implements Request<WriteResponse>, HomeClient.Resendable {
     public WriteRequest(List<WriteOperation> operations) {
         this(operations, false);
@@ -37,20 +41,39 @@ public record WriteRequest(
             boolean tickRequested,
             boolean coalesced,
             @Nullable WriteDelivery delivery) {
-        this(operations, tickRequested, coalesced, delivery, null, false);
+        this(operations, tickRequested, coalesced, delivery, null, false, null);
     }
 
     public WriteRequest withIndexCondition(IndexCondition newCondition) {
-        return new WriteRequest(operations, tickRequested, coalesced, delivery, newCondition, lowPriority);
+        return new WriteRequest(
+                operations, tickRequested, coalesced, delivery, newCondition, lowPriority, precedingPosition);
     }
 
     public WriteRequest withDelivery(WriteDelivery newDelivery) {
-        return new WriteRequest(operations, tickRequested, coalesced, newDelivery, indexCondition, lowPriority);
+        return new WriteRequest(
+                operations, tickRequested, coalesced, newDelivery, indexCondition, lowPriority, precedingPosition);
     }
 
     public WriteRequest withPriority(WritePriority priority) {
         return new WriteRequest(
-                operations, tickRequested, coalesced, delivery, indexCondition, priority == WritePriority.LOW);
+                operations,
+                tickRequested,
+                coalesced,
+                delivery,
+                indexCondition,
+                priority == WritePriority.LOW,
+                precedingPosition);
+    }
+
+    public WriteRequest withPrecedingPosition(History.Position position) {
+        return new WriteRequest(
+                operations,
+                tickRequested,
+                coalesced,
+                delivery,
+                indexCondition,
+                lowPriority,
+                position.seqNo() == 0 ? null : position);
     }
 
     @JsonIgnore
