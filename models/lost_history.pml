@@ -10,6 +10,7 @@
  *   FLOOR_BEFORE_EPOCH    a relay takes the new home's position as its floor before its log has entered that history
  *   FLOOR_BEFORE_POINT    it takes that floor although no register has a point of that history
  *   NO_POINT_CHECK        relays publish a point of the new history above a lost one
+ *   NO_REGISTER_EPOCH     a register stores no epoch, so only a relay whose log has lost records names that of a lost point
  */
 #define NEW 3
 #define UNKNOWN 9
@@ -38,6 +39,8 @@ bool rolled_back, disk_lost;
 #endif
 #ifdef NO_POINT_CHECK
 #define CONTINUES_POINT true
+#elif defined(NO_REGISTER_EPOCH)
+#define CONTINUES_POINT (log_end[self] != NEW || !(IS_LOST(point[peer]) && IS_LOST(log_end[peer])))
 #else
 #define CONTINUES_POINT (log_end[self] != NEW || !(IS_LOST(point[self]) || IS_LOST(point[peer])))
 #endif

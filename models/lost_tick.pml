@@ -10,6 +10,7 @@
  * Each flag removes one rule:
  *   NO_FIRST_EPOCH   the proposing relay compares only positions
  *   NO_SECOND_EPOCH  the second relay compares only positions
+ *   NO_REPLICA_EPOCH the replica names no epoch, so the proposing relay takes that of its own catalog at the same position
  */
 #define BACKUP 1
 #define LOST_END 2
@@ -23,13 +24,15 @@ mtype proposal_epoch[3], replica_history = LOST;
 #define LOG_EPOCH(r, t) (t <= BACKUP -> SHARED : (r == 0 -> LOST : RESTORED))
 #define HAS_TICK(r, t, epoch) (t <= synced[r] && LOG_EPOCH(r, t) == epoch)
 
-#ifdef NO_FIRST_EPOCH
+#if defined(NO_FIRST_EPOCH) || defined(NO_REPLICA_EPOCH)
 #define MAY_PROPOSE(r) (position <= synced[r])
 #else
 #define MAY_PROPOSE(r) HAS_TICK(r, position, replica_history)
 #endif
 #ifdef NO_SECOND_EPOCH
 #define MAY_PUBLISH(r, p) (proposal[p] > point && proposal[p] <= synced[r])
+#elif defined(NO_REPLICA_EPOCH)
+#define MAY_PUBLISH(r, p) (proposal[p] > point && HAS_TICK(r, proposal[p], LOG_EPOCH(p, proposal[p])))
 #else
 #define MAY_PUBLISH(r, p) (proposal[p] > point && HAS_TICK(r, proposal[p], proposal_epoch[p]))
 #endif

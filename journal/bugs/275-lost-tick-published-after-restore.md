@@ -27,7 +27,7 @@ log. That relay keeps its history until a re-seed, or until its `relay` director
 - The first scenario restored home as soon as the relays returned. In 2 of 100 seeds a replica was still reopening the point, and that subscription received lost records after it, which the checker no longer knew. The
   scenario now waits for that.
 
-**Not covered.** If both histories have a catalog at the same position, and the new history's epoch there also spans the lost ticks, a proposing relay takes a replica's lost tick for its own. A restore cannot cause that,
-because its epoch ends with its own tick. By reading, rolled-back disks can.
-Three runs on real processes did not show it. They copied home's disks, changed the leader, wrote, and rolled the disks back, while two relays were cut off. That proves little: in the two logs that were kept, no replica failed, so it probably
-received no lost record. `EpochGuard` consults the peers before a relay enters a new epoch, so a reproduction may need peers that answer it, and yet do not copy that epoch.
+**Two catalogs at one position.** After a rollback of home's disks, the new epoch and a lost one can begin at the same position. The proposing relay then read the epoch of a replica's lost tick from its own catalog, and published it.
+Three runs on real processes did not show this; `NO_REPLICA_EPOCH` in the model and `ServedHistoryTest.publishesOnlyTicksOfReplicasInTheEpochOfTheLog` did.
+A replica now reports the epoch of its newest tick, and a relay proposes no tick of a replica whose epoch its history lacks. That costs about 19 bytes per replica and report.
+An epoch in every `Tick` would have been the one rule for this and for 331, but would change the formats of all logs and commits.

@@ -13,6 +13,6 @@ lacks that point publishes nothing, and reports the mismatch.
 
 **Cost.** The wait of [297](297-old-relay-disk-vouches-for-rollback.md) lasts until the point has passed the reboot, not only the log.
 
-**Lead.** In the model, a register always knows its point's epoch. A real one reports none until it has fetched that point's catalog. If no answering register has it, only the index nodes object.
-The relays alone do not exclude this. In a variant of the model, a relay objects only to a point whose epoch it learned in a merge, and a register names that epoch only if its own log has lost records.
-That variant is violated, and holds if every register names the epoch. It has no index node and no fetch of a catalog. Not run on real processes.
+**A register without the point's catalog.** A register first read its epoch from the catalog at the point's position. It could lack that catalog, or hold one of another history, and then only the index nodes objected.
+`NO_REGISTER_EPOCH` in the model and `HomeFloorTest.registerNamesTheEpochOfAPointWhoseCatalogItLacks` show it; it was not run on real processes.
+The epoch now travels with the tick through proposals, exchanges and merges, and is stored in the register (`EpochTick`). A relay also compares its own register with its log.

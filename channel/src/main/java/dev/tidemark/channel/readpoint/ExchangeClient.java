@@ -42,7 +42,8 @@ public final class ExchangeClient {
     private final @Nullable Runnable epochListener;
     private long lastEpochId;
     private ObservedPoint lastPoint = new ObservedPoint(Tick.ZERO, null, List.of());
-    private Tick nextCandidate = Tick.ZERO;
+    private long lastPointEpochId;
+    private EpochTick nextCandidate = EpochTick.ZERO;
     private @Nullable CompletableFuture<ObservedPoint> nextResult;
     private boolean exchanging;
     private long nextStartNanoTime;
@@ -69,9 +70,13 @@ public final class ExchangeClient {
      * this region, before this call. Fails with status 503 if no majority answers.
      */
     public CompletableFuture<ObservedPoint> exchange(Tick candidate) {
+        return exchange(new EpochTick(candidate, 0));
+    }
+
+    CompletableFuture<ObservedPoint> exchange(EpochTick candidate) {
         CompletableFuture<ObservedPoint> result;
         synchronized (this) {
-            nextCandidate = Tick.selectNewer(nextCandidate, candidate);
+            nextCandidate = nextCandidate.raiseTo(candidate);
             if (nextResult == null) {
                 nextResult = new CompletableFuture<>();
             }
@@ -113,13 +118,15 @@ public final class ExchangeClient {
 
     private void startExchange() {
         CompletableFuture<ObservedPoint> result;
-        Tick candidate;
+        EpochTick candidate;
         synchronized (this) {
             nextStartNanoTime = context.loop().getNanoTime() + getMembers().gapNanos();
             result = Objects.requireNonNull(nextResult);
-            candidate = epochListener == null ? Tick.selectNewer(nextCandidate, lastPoint.tick()) : nextCandidate;
+            candidate = epochListener == null
+                    ? nextCandidate.raiseTo(new EpochTick(lastPoint.tick(), lastPointEpochId))
+                    : nextCandidate;
             nextResult = null;
-            nextCandidate = Tick.ZERO;
+            nextCandidate = EpochTick.ZERO;
         }
         new Attempt(result).startRound(candidate, false);
     }
@@ -136,13 +143,17 @@ public final class ExchangeClient {
             this.result = result;
         }
 
-        void startRound(Tick candidate, boolean writeBack) {
+        void startRound(EpochTick candidate, boolean writeBack) {
             List<String> relays = getMembers().relays();
             List<RegisterValue> replies = new ArrayList<>();
             outstandingCallCount.addAndGet(relays.size());
             for (String relay : relays) {
                 context.endpoint()
-                        .call(new Address(relay, Role.RELAY), Lane.CONTROL, new Exchange(candidate), CALL_TIMEOUT)
+                        .call(
+                                new Address(relay, Role.RELAY),
+                                Lane.CONTROL,
+                                new Exchange(candidate.tick(), candidate.epochId()),
+                                CALL_TIMEOUT)
                         .whenComplete((reply, failure) -> {
                             if (failure == null) {
                                 List<RegisterValue> earlierReplies;
@@ -154,25 +165,27 @@ public final class ExchangeClient {
                                         earlier -> evaluateMajority(earlier, reply, candidate, writeBack));
                             }
                             if (outstandingCallCount.decrementAndGet() == 0) {
-                                finishExchange(null, 0);
+                                finishExchange(null, 0, 0);
                             }
                         });
             }
         }
 
-        private void evaluateMajority(RegisterValue first, RegisterValue second, Tick candidate, boolean writeBack) {
+        private void evaluateMajority(
+                RegisterValue first, RegisterValue second, EpochTick candidate, boolean writeBack) {
             // A relay that has restarted since its reply may have lost the value that it confirmed. One that has
             // been replaced misses the points that its successor confirms.
             if (first.isFencedBy(second) || second.isFencedBy(first) || finished.get()) {
                 return;
             }
             if (writeBack || first.tick().equals(second.tick())) {
-                Tick point = writeBack ? candidate : first.tick();
+                EpochTick point = writeBack ? candidate : first.toEpochTick().raiseTo(second.toEpochTick());
                 finishExchange(
-                        observePoint(point, first).mergePoint(observePoint(point, second)),
+                        observePoint(point.tick(), first).mergePoint(observePoint(point.tick(), second)),
+                        point.epochId(),
                         first.epochId() != 0 ? first.epochId() : second.epochId());
             } else if (writeBackStarted.compareAndSet(false, true)) {
-                startRound(Tick.selectNewer(first.tick(), second.tick()), true);
+                startRound(first.toEpochTick().raiseTo(second.toEpochTick()), true);
             }
         }
 
@@ -185,7 +198,8 @@ public final class ExchangeClient {
                     : new ObservedPoint(point, null, List.of());
         }
 
-        private void finishExchange(@Nullable ObservedPoint observed, long epochId) {
+        /** {@code epochId} is that of a register, which may have passed {@code observed}. */
+        private void finishExchange(@Nullable ObservedPoint observed, long observedEpochId, long epochId) {
             if (!finished.compareAndSet(false, true)) {
                 return;
             }
@@ -200,6 +214,9 @@ public final class ExchangeClient {
                     epochListener.run();
                 }
                 lastPoint = observed == null ? lastPoint : lastPoint.mergePoint(observed);
+                if (observed != null && observed.tick().equals(lastPoint.tick())) {
+                    lastPointEpochId = observedEpochId;
+                }
                 point = lastPoint;
                 exchanging = false;
             }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import dev.tidemark.channel.readpoint.ReplicaStatus.Phase;
 import dev.tidemark.channel.readpoint.ReplicaStatus.State;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import java.util.List;
@@ -27,7 +28,8 @@ record LegacyReplicaStatus(
         long documentsDone,
         long documentsTotal,
         @Nullable String unindexedDocumentError,
-        @Nullable PhaseExtension extension) {
+        @Nullable PhaseExtension extension,
+        @JsonFormat(shape = Shape.ARRAY) History.@Nullable Epoch epoch) {
     private static final String OUT_OF_SPACE_PREFIX = "too little disk space on node ";
 
     @JsonFormat(shape = Shape.ARRAY)
@@ -51,7 +53,8 @@ record LegacyReplicaStatus(
                 status.getBackfillPriority(),
                 status.documentsTotal(),
                 status.rebuildError(),
-                extension);
+                extension,
+                status.epoch());
     }
 
     ReplicaStatus decodeStatus() {
@@ -64,7 +67,8 @@ record LegacyReplicaStatus(
                 exactFromSeqNo,
                 extension == null ? documentsDone : extension.documentsDone(),
                 documentsTotal,
-                unindexedDocumentError);
+                unindexedDocumentError,
+                epoch);
     }
 
     /** The backfill of a gap is read as an ordinary one with the same priority. */

@@ -84,11 +84,15 @@ final class MaxRegister {
     }
 
     void start() {
-        context.endpoint().onRequest(Exchange.class, context.loop(), (_, request) -> exchangeTick(request.candidate()));
+        context.endpoint()
+                .onRequest(
+                        Exchange.class,
+                        context.loop(),
+                        (_, request) -> exchangeTick(request.candidate(), request.epochId()));
         context.endpoint().onRequest(RegisterMerge.class, context.loop(), (sender, request) -> {
             // The reply must follow the fence: a value read before it could miss a point that is then published with
             // a reply of the sender's previous incarnation.
-            store.raiseState(Tick.ZERO, Map.of(sender.node(), request.incarnation()));
+            store.raiseState(EpochTick.ZERO, Map.of(sender.node(), request.incarnation()));
             observeVotingSet(request.votingSet());
             return respondWhen(() -> store.getDurableState().getIncarnation(sender.node()) >= request.incarnation()
                     && store.getDurableState().votingSet().version()
@@ -128,8 +132,9 @@ final class MaxRegister {
                                 MERGE_TIMEOUT)
                         .thenAcceptAsync(
                                 value -> {
-                                    pointEpoch = pointEpoch.raiseTo(value);
-                                    store.raiseState(Tick.ZERO, Map.of(localNode, value.getIncarnation(localNode)));
+                                    pointEpoch = pointEpoch.raiseTo(value.toEpochTick());
+                                    store.raiseState(
+                                            EpochTick.ZERO, Map.of(localNode, value.getIncarnation(localNode)));
                                 },
                                 context.loop());
             }
@@ -173,7 +178,8 @@ final class MaxRegister {
     }
 
     PointEpoch getPointEpoch() {
-        return pointEpoch;
+        RegisterState state = store.getPendingState();
+        return pointEpoch.raiseTo(new EpochTick(state.tick(), state.epochId()));
     }
 
     Tick getSyncedTick() {
@@ -199,14 +205,16 @@ final class MaxRegister {
         recovery.offerHomePosition(
                 probeNanoTime,
                 position.seqNo(),
-                () -> pointEpoch.raiseTo(readValue()).hasPassedRestores(position.history(), position.seqNo()));
+                () -> pointEpoch
+                        .raiseTo(readValue().toEpochTick())
+                        .hasPassedRestores(position.history(), position.seqNo()));
     }
 
     boolean areBothPeersDrained() {
         return recovery.areBothPeersDrained();
     }
 
-    private CompletableFuture<RegisterValue> exchangeTick(Tick candidate) {
+    private CompletableFuture<RegisterValue> exchangeTick(Tick candidate, long epochId) {
         if (!isRecovered()
                 || Math.max(candidate.seqNo(), store.getPendingState().tick().seqNo()) < recovery.getMinReadSeqNo()) {
             throw ApiException.unavailable("relay [" + localNode + "] is recovering the read point");
@@ -223,7 +231,7 @@ final class MaxRegister {
                 }
                 return current && durable.voted();
             }
-            store.raiseState(candidate, Map.of());
+            store.raiseState(new EpochTick(candidate, epochId), Map.of());
             return false;
         });
     }
@@ -279,11 +287,13 @@ final class MaxRegister {
                 tickCatalog
                         .map(catalog -> laggingReplicas.listReplicas(state.tick(), catalog))
                         .orElse(List.of()),
-                tickCatalog
-                        .map(Catalog::history)
-                        .filter(history -> !history.epochs().isEmpty())
-                        .map(History::getLastEpochId)
-                        .orElse(0L));
+                state.epochId() != 0
+                        ? state.epochId()
+                        : tickCatalog
+                                .map(Catalog::history)
+                                .filter(history -> !history.epochs().isEmpty())
+                                .map(History::getLastEpochId)
+                                .orElse(0L));
     }
 
     /**
@@ -315,11 +325,11 @@ final class MaxRegister {
                 .whenCompleteAsync(
                         (value, failure) -> {
                             if (failure == null) {
-                                store.raiseState(value.tick(), value.incarnations());
+                                store.raiseState(value.toEpochTick(), value.incarnations());
                                 observeVotingSet(value.votingSet());
                                 values.add(value);
                                 recovery.recordMergeReply(peer, value);
-                                pointEpoch = pointEpoch.raiseTo(value);
+                                pointEpoch = pointEpoch.raiseTo(value.toEpochTick());
                             }
                             if (request.votingSet().version() != getVotingSet().version()) {
                                 return;

@@ -1,13 +1,12 @@
 package dev.tidemark.channel.readpoint;
 
-import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
 import dev.tidemark.core.catalog.History;
 
 /** The highest point that a relay has seen in any register together with its epoch, which shows the history that the region serves. */
 record PointEpoch(long seqNo, long epochId) {
     static final PointEpoch NONE = new PointEpoch(0, 0);
 
-    PointEpoch raiseTo(RegisterValue value) {
+    PointEpoch raiseTo(EpochTick value) {
         return value.epochId() != 0 && value.tick().seqNo() > seqNo
                 ? new PointEpoch(value.tick().seqNo(), value.epochId())
                 : this;

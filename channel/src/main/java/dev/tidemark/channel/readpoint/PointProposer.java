@@ -12,6 +12,7 @@ import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -55,7 +56,7 @@ final class PointProposer {
     }
 
     /** Sends this relay's candidate to its peers, and returns a new one of theirs that it accepts. {@code history} is that of its log. */
-    Optional<Tick> negotiateTick(History history) {
+    Optional<EpochTick> negotiateTick(History history) {
         RegisterState state = register.getStore().getPendingState();
         Tick point = state.publishedTick();
         Tick syncedTick = register.getSyncedTick();
@@ -81,14 +82,15 @@ final class PointProposer {
                     .filter(tick -> tick.seqNo() > proposedTick.seqNo())
                     .ifPresent(tick -> maybeSendProposal(tick, history));
         }
-        Optional<Tick> accepted = proposalsByPeer.values().stream()
+        Optional<EpochTick> accepted = proposalsByPeer.values().stream()
                 .filter(proposal ->
                         proposal.epochId() == 0 || agreesWithHistory(proposal.tick(), proposal.epochId(), history))
-                .map(ReceivedProposal::tick)
+                .map(proposal -> new EpochTick(proposal.tick(), proposal.epochId()))
                 .distinct()
-                .filter(tick -> tick.seqNo() <= syncedTick.seqNo() && selector.acceptsProposal(tick))
-                .max(Comparator.comparingLong(Tick::seqNo));
-        acceptedTick = accepted.orElse(acceptedTick);
+                .filter(proposal ->
+                        proposal.tick().seqNo() <= syncedTick.seqNo() && selector.acceptsProposal(proposal.tick()))
+                .max(Comparator.comparingLong(proposal -> proposal.tick().seqNo()));
+        acceptedTick = accepted.map(EpochTick::tick).orElse(acceptedTick);
         return accepted;
     }
 
@@ -107,7 +109,7 @@ final class PointProposer {
                 .orElseThrow()
                 .history()
                 .findEpochId(tick.seqNo());
-        if (!agreesWithHistory(tick, epochId, history)) {
+        if (!agreesWithHistory(tick, epochId, history) || isHeldInOtherHistory(tick, history)) {
             return;
         }
         proposedTick = tick;
@@ -116,6 +118,22 @@ final class PointProposer {
                 context.endpoint().send(new Address(relay, Role.RELAY), Lane.CONTROL, new PointProposal(tick, epochId));
             }
         }
+    }
+
+    /**
+     * After a rollback of home, a lost epoch and a new one can have a catalog at the same position, so only the replica can name the history of
+     * {@code tick}. An epoch that begins after this relay's log is no objection to the last tick of that log.
+     */
+    private boolean isHeldInOtherHistory(Tick tick, History history) {
+        boolean isSyncedTick = tick.equals(register.getSyncedTick());
+        return tick.seqNo() >= history.reseedSeqNo()
+                && replicas.getLiveReplicasByNode().values().stream()
+                        .flatMap(List::stream)
+                        .filter(replica -> replica.heldTicks().contains(tick))
+                        .map(ReplicaStatus::epoch)
+                        .anyMatch(epoch -> epoch != null
+                                && history.findEpochId(epoch.firstSeqNo()) != epoch.id()
+                                && !(isSyncedTick && epoch.firstSeqNo() > tick.seqNo()));
     }
 
     /** A relay does not confirm a point below its minimum read position, so such a point is not worth keeping. */

@@ -298,13 +298,13 @@ public final class ReadPointService implements RelayObserver {
             return;
         }
         proposer.negotiateTick(history).ifPresent(candidate -> {
-            timeline.recordTick(Stage.OPENED, candidate);
+            timeline.recordTick(Stage.OPENED, candidate.tick());
             exchangedSinceProbe = true;
             runExchange(candidate);
         });
     }
 
-    private void runExchange(Tick candidate) {
+    private void runExchange(EpochTick candidate) {
         exchangeClient.exchange(candidate).thenAccept(observed -> loop.execute(() -> publishPoint(observed.tick())));
     }
 
@@ -356,7 +356,7 @@ public final class ReadPointService implements RelayObserver {
         store.raiseHints(getPublishedTick(), computeMinRetainedSeqNo());
         // The exchange of a candidate also renews the point and its lag.
         if (!exchangedSinceProbe) {
-            runExchange(Tick.ZERO);
+            runExchange(EpochTick.ZERO);
         }
         exchangedSinceProbe = false;
     }
@@ -402,8 +402,15 @@ public final class ReadPointService implements RelayObserver {
             stateLogger.logChanges(status);
             store.findCatalog(status.point().catalogSeqNo())
                     .ifPresent(catalog -> lagLogger.logStages(status, register.getSyncedTick(), catalog));
-            home.callLeader(
-                    Lane.CONTROL, new RegionReport(status, replicas.getMeanSearchDelayMicros()), false, HOME_TIMEOUT);
+            // Until home answers a probe, the conflict with a source does not show which of the two has the lost
+            // history.
+            if (historyMismatch || !status.link().needsReseed()) {
+                home.callLeader(
+                        Lane.CONTROL,
+                        new RegionReport(status, replicas.getMeanSearchDelayMicros()),
+                        false,
+                        HOME_TIMEOUT);
+            }
         }
         if (register.isJoining() && register.hasReachedMinReadSeqNo()) {
             home.callLeader(

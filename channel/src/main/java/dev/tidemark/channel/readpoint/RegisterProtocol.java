@@ -19,8 +19,8 @@ public final class RegisterProtocol {
      */
     public record PointProposal(Tick tick, long epochId) implements Message {}
 
-    /** Raises the register to {@code candidate}, on which two relays have agreed, and reads it. */
-    public record Exchange(Tick candidate) implements Request<RegisterValue> {
+    /** Raises the register to {@code candidate}, on which two relays have agreed, and reads it. See {@link EpochTick}. */
+    public record Exchange(Tick candidate, long epochId) implements Request<RegisterValue> {
         @Override
         public Class<RegisterValue> getResponseType() {
             return RegisterValue.class;
@@ -55,7 +55,7 @@ public final class RegisterProtocol {
      * @param complete whether the register has every tick that any process of this relay has confirmed
      * @param lagNanos the upper bound on the lag of {@code tick} when the reply was made, or null if none is known
      * @param laggingReplicas replicas that lack {@code tick}; a routing hint that no safety property depends on
-     * @param epochId the epoch of {@code tick}, which identifies its history; 0 if the relay lacks its catalog
+     * @param epochId the epoch of {@code tick}, which identifies its history; 0 if unknown
      */
     public record RegisterValue(
             String relay,
@@ -77,6 +77,10 @@ public final class RegisterProtocol {
                 @Nullable Long lagNanos,
                 List<LaggingReplica> laggingReplicas) {
             this(relay, tick, incarnations, votingSet, empty, complete, lagNanos, laggingReplicas, 0);
+        }
+
+        EpochTick toEpochTick() {
+            return new EpochTick(tick, epochId);
         }
 
         long getIncarnation(String node) {

@@ -146,7 +146,7 @@ final class RegisterRecovery {
     }
 
     void acceptHandover(Handover handover) {
-        store.raiseState(handover.value().tick(), handover.value().incarnations());
+        store.raiseState(handover.value().toEpochTick(), handover.value().incarnations());
         if (!hasMergeResult()) {
             machine.transitionTo(new HandedOver(context.loop().getNanoTime()));
         }

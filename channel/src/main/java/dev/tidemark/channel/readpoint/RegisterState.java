@@ -11,6 +11,7 @@ import java.util.TreeMap;
  * @param tick the register's value
  * @param publishedTick a tick that a majority of the registers is known to have reached
  * @param voted whether the register has recovered on this disk. It is stored before the first answer to an exchange.
+ * @param epochId that of {@code tick}, as in {@link EpochTick}. The relay may lack the catalog of {@code tick}, or have another at its position.
  */
 record RegisterState(
         Tick tick,
@@ -18,19 +19,28 @@ record RegisterState(
         VotingSet votingSet,
         Tick publishedTick,
         long replayFloorSeqNo,
-        boolean voted) {
-    static final RegisterState EMPTY = new RegisterState(Tick.ZERO, Map.of(), VotingSet.UNKNOWN, Tick.ZERO, 0, false);
+        boolean voted,
+        long epochId) {
+    static final RegisterState EMPTY =
+            new RegisterState(Tick.ZERO, Map.of(), VotingSet.UNKNOWN, Tick.ZERO, 0, false, 0);
 
     RegisterState raiseVotingSet(VotingSet other) {
         return new RegisterState(
-                tick, incarnations, VotingSet.selectNewer(votingSet, other), publishedTick, replayFloorSeqNo, voted);
+                tick,
+                incarnations,
+                VotingSet.selectNewer(votingSet, other),
+                publishedTick,
+                replayFloorSeqNo,
+                voted,
+                epochId);
     }
 
-    RegisterState raiseValues(Tick otherTick, Map<String, Long> otherIncarnations) {
+    RegisterState raiseValues(EpochTick otherTick, Map<String, Long> otherIncarnations) {
         Map<String, Long> merged = new TreeMap<>(incarnations);
         otherIncarnations.forEach((relay, incarnation) -> merged.merge(relay, incarnation, Math::max));
+        EpochTick raised = new EpochTick(tick, epochId).raiseTo(otherTick);
         return new RegisterState(
-                Tick.selectNewer(tick, otherTick), merged, votingSet, publishedTick, replayFloorSeqNo, voted);
+                raised.tick(), merged, votingSet, publishedTick, replayFloorSeqNo, voted, raised.epochId());
     }
 
     RegisterState raiseHints(Tick otherPublishedTick, long otherReplayFloorSeqNo) {
@@ -40,11 +50,12 @@ record RegisterState(
                 votingSet,
                 Tick.selectNewer(publishedTick, otherPublishedTick),
                 otherReplayFloorSeqNo,
-                voted);
+                voted,
+                epochId);
     }
 
     RegisterState markVoted() {
-        return new RegisterState(tick, incarnations, votingSet, publishedTick, replayFloorSeqNo, true);
+        return new RegisterState(tick, incarnations, votingSet, publishedTick, replayFloorSeqNo, true, epochId);
     }
 
     boolean includesIncarnations(Map<String, Long> otherIncarnations) {

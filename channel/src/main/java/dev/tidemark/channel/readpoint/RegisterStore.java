@@ -63,7 +63,7 @@ final class RegisterStore {
     }
 
     /** Raises the register; the durability listener runs once the new state is synced. */
-    void raiseState(Tick tick, Map<String, Long> incarnations) {
+    void raiseState(EpochTick tick, Map<String, Long> incarnations) {
         updateState(pendingState.raiseValues(tick, incarnations));
     }
 

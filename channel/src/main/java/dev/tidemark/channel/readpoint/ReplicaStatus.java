@@ -2,6 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param documentsDone the documents that the current backfill has copied; otherwise the live document count
  * @param documentsTotal the estimated total of {@code documentsDone}
  * @param rebuildError names a stored document that this generation's mapping rejects, or the cause of {@link Phase#OUT_OF_SPACE}
+ * @param epoch that of the newest held tick, which identifies its history; null without one, in a summary, and from release 0.3.0
  */
 public record ReplicaStatus(
         ShardId shard,
@@ -30,7 +32,31 @@ public record ReplicaStatus(
         long exactFromSeqNo,
         long documentsDone,
         long documentsTotal,
-        @Nullable String rebuildError) {
+        @Nullable String rebuildError,
+        History.@Nullable Epoch epoch) {
+    /** Without an epoch. */
+    public ReplicaStatus(
+            ShardId shard,
+            Phase phase,
+            List<Tick> heldTicks,
+            long appliedSeqNo,
+            long minRetainedSeqNo,
+            long exactFromSeqNo,
+            long documentsDone,
+            long documentsTotal,
+            @Nullable String rebuildError) {
+        this(
+                shard,
+                phase,
+                heldTicks,
+                appliedSeqNo,
+                minRetainedSeqNo,
+                exactFromSeqNo,
+                documentsDone,
+                documentsTotal,
+                rebuildError,
+                null);
+    }
 
     /** What the replica is doing. */
     public enum Phase {
@@ -93,16 +119,16 @@ public record ReplicaStatus(
 
     /** Returns this status with only the oldest tick, the newest, and {@code point} if it is held. */
     ReplicaStatus summarizeTicks(Tick point) {
-        return retainTicks(point::equals);
+        return retainTicks(point::equals, null);
     }
 
     /** Returns this status without the ticks that no relay can still propose. One may be two ticks behind {@code point}. */
     ReplicaStatus omitTicksBefore(Tick point) {
-        return retainTicks(tick -> tick.seqNo() >= point.seqNo() || tick.number() >= point.number() - 2);
+        return retainTicks(tick -> tick.seqNo() >= point.seqNo() || tick.number() >= point.number() - 2, epoch);
     }
 
     /** The result always has the oldest tick and the newest. */
-    private ReplicaStatus retainTicks(Predicate<Tick> isRetained) {
+    private ReplicaStatus retainTicks(Predicate<Tick> isRetained, History.@Nullable Epoch retainedEpoch) {
         List<Tick> ticks = new ArrayList<>();
         for (int i = 0; i < heldTicks.size(); i++) {
             if (i == 0 || i == heldTicks.size() - 1 || isRetained.test(heldTicks.get(i))) {
@@ -118,7 +144,8 @@ public record ReplicaStatus(
                 exactFromSeqNo,
                 documentsDone,
                 documentsTotal,
-                rebuildError);
+                rebuildError,
+                retainedEpoch);
     }
 
     public long getNewestHeldSeqNo() {

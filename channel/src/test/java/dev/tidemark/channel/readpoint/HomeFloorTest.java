@@ -108,6 +108,32 @@ class HomeFloorTest {
                 .matches(status -> status.link().needsReseed());
     }
 
+    @Test
+    void registerNamesTheEpochOfAPointWhoseCatalogItLacks() {
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> region.network.getProcess(node).kill());
+        region.network.getProcess("relay-2").kill();
+
+        // The other history has a catalog at the same position.
+        region.homeHistory = History.EMPTY.appendEpoch(History.createRollbackEpochId(8), 1);
+        region.catalog = region.catalog.withHistory(region.homeHistory);
+        SimulatedDisk disk = new SimulatedDisk();
+        region.startRelay("relay-2", disk);
+        region.simulation.runFor(Duration.ofSeconds(3));
+        SimulatedRegion.RELAYS.forEach(relay -> region.network.getProcess(relay).kill());
+        region.reportedStatuses.clear();
+        SimulatedRegion.RELAYS.forEach(
+                relay -> region.startRelay(relay, relay.equals("relay-2") ? disk : new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.reportedStatuses)
+                .isNotEmpty()
+                .last()
+                .matches(status -> status.link().needsReseed());
+    }
+
     private void enterHistory(String relay, History history) {
         region.homeHistory = history;
         region.observersByRelay

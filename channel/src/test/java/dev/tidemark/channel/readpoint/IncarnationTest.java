@@ -88,7 +88,11 @@ class IncarnationTest {
     private CompletableFuture<RegisterValue> callRelay(String relay) {
         Duration timeout = Duration.ofMillis(500);
         CompletableFuture<RegisterValue> reply = gateway.endpoint()
-                .call(new Address(relay, Role.RELAY), Lane.CONTROL, new Exchange(region.getCommittedTick()), timeout);
+                .call(
+                        new Address(relay, Role.RELAY),
+                        Lane.CONTROL,
+                        new Exchange(region.getCommittedTick(), 0),
+                        timeout);
         region.simulation.runFor(timeout.multipliedBy(2));
         return reply;
     }

@@ -2,6 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.NodeState;
@@ -115,6 +116,36 @@ class ServedHistoryTest {
         assertThat(region.views.values())
                 .isNotEmpty()
                 .allMatch(view -> view.point().seqNo() <= backupTick.seqNo());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publishesOnlyTicksOfReplicasInTheEpochOfTheLog(boolean replicasAreInLostEpoch) {
+        // After a rollback of home, the new epoch and a lost one can begin at the same position.
+        region.replicaEpoch = replicasAreInLostEpoch
+                ? new History.Epoch(8, 1)
+                : region.homeHistory.epochs().getLast();
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.views.values())
+                .isNotEmpty()
+                .allMatch(view -> view.point().equals(Tick.ZERO) == replicasAreInLostEpoch);
+    }
+
+    @Test
+    void reportsNoMismatchToHomeForTheConflictOfAnotherRegion() {
+        SimulatedRegion.RELAYS.forEach(relay -> {
+            region.linksByRelay.put(relay, new LinkStatus(null, null, List.of(), 0, 0, 0, 0, true));
+            region.startRelay(relay, new SimulatedDisk());
+        });
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.answersProbes = false;
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.reportedStatuses)
+                .isNotEmpty()
+                .noneMatch(status -> status.link().needsReseed());
     }
 
     private void restartIndexNodes() {

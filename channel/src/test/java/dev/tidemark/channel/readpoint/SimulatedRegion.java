@@ -72,6 +72,7 @@ final class SimulatedRegion {
     boolean connected = true;
     boolean answersProbes = true;
     History homeHistory = new History(List.of(new History.Epoch(7, 1)));
+    History.Epoch replicaEpoch;
     private long receivedTickNumber = 1;
 
     SimulatedRegion(long seed) {
@@ -202,7 +203,8 @@ final class SimulatedRegion {
                         0,
                         0,
                         0,
-                        null));
+                        null,
+                        replicaEpoch));
             }
         });
     }

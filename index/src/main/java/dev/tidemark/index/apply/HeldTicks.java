@@ -1,5 +1,6 @@
 package dev.tidemark.index.apply;
 
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Tick;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The exact snapshots of one replica, by tick. {@link #acquireTick} is thread-safe; the rest is for the event loop. */
 public final class HeldTicks {
@@ -46,6 +48,15 @@ public final class HeldTicks {
     /** Returns the newest snapshot at or before {@code seqNo}, without adding a reference. */
     public Optional<HeldTick> findNewest(long seqNo) {
         return Optional.ofNullable(ticks.floorEntry(seqNo)).map(Map.Entry::getValue);
+    }
+
+    /** Returns the epoch of the last of {@code listedTicks}, or null if that tick is not held. */
+    public History.@Nullable Epoch findLastEpoch(List<Tick> listedTicks) {
+        HeldTick held =
+                listedTicks.isEmpty() ? null : ticks.get(listedTicks.getLast().seqNo());
+        List<History.Epoch> epochs =
+                held == null ? List.of() : held.state().history().epochs();
+        return epochs.isEmpty() ? null : epochs.getLast();
     }
 
     /** Returns the ticks before {@code endSeqNo}, ascending. */

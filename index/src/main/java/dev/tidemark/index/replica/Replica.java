@@ -336,6 +336,7 @@ final class Replica {
                         .orElse(0L),
                 documentsDone,
                 recovery.findBackfill().map(Backfill::estimateDocumentsTotal).orElse(documentsDone),
-                unindexedDocumentError));
+                unindexedDocumentError,
+                heldTicks.findLastEpoch(ticks)));
     }
 }

@@ -343,7 +343,16 @@ public final class ReplicaManager {
 
     private void reportFailure(ShardId shard, @Nullable String rebuildError) {
         link.updateReplica(new ReplicaStatus(
-                shard, ReplicaStatus.Phase.FAILED, retainedReaders.listTicks(shard), 0, 0, 0, 0, 0, rebuildError));
+                shard,
+                ReplicaStatus.Phase.FAILED,
+                retainedReaders.listTicks(shard),
+                0,
+                0,
+                0,
+                0,
+                0,
+                rebuildError,
+                retainedReaders.findLastEpoch(shard)));
     }
 
     private void closeReplica(ShardId shard, ReplicaSlot slot) {

@@ -1,5 +1,6 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.lucene.index.CorruptIndexException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshots of replicas that have failed without damage, as on a full disk. They answer reads until the reopened replica
@@ -62,6 +64,11 @@ final class RetainedReaders {
     List<Tick> listTicks(ShardId shard) {
         Readers readers = readersByShard.get(shard);
         return readers == null ? List.of() : readers.ticks().listTicks(Long.MAX_VALUE);
+    }
+
+    History.@Nullable Epoch findLastEpoch(ShardId shard) {
+        Readers readers = readersByShard.get(shard);
+        return readers == null ? null : readers.ticks().findLastEpoch(listTicks(shard));
     }
 
     /** Releases the snapshots that no read can use any more. */

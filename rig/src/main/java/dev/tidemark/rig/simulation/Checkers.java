@@ -43,7 +43,7 @@ record Checkers(
 
     void checkResponse(Address responder, Request<?> request, Object response) {
         restart.checkResponse(responder, request, response);
-        if (request instanceof RegisterProtocol.Exchange(Tick candidate)) {
+        if (request instanceof RegisterProtocol.Exchange(Tick candidate, long _)) {
             durability.recordVote(responder.node());
             cutover.recordCandidate(responder.node(), candidate);
         }

@@ -121,7 +121,7 @@ class PlantedDefectTest {
     }
 
     private static Defect withholdCandidates() {
-        return replaceMessages(Exchange.class, _ -> new Exchange(Tick.ZERO));
+        return replaceMessages(Exchange.class, _ -> new Exchange(Tick.ZERO, 0));
     }
 
     private static Defect reportReadyTooSoon() {
