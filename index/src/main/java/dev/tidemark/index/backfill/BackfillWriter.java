@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Applies live records and chunks to one writer at once, so that an older record never overwrites a newer one (I3).
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>A chunk is applied only after the live stream has passed its mark. A record in it is therefore outdated exactly if
  * the live stream has applied the same id after that mark, and only such recent ids, deletions included, are kept.
+ * An attribute update does not replace the record, which has its content, but is merged into it. See models/backfill.pml.
  */
 final class BackfillWriter {
     private static final int LOCK_COUNT = 1024;
@@ -24,6 +26,7 @@ final class BackfillWriter {
     private final long liveFromSeqNo;
     private final boolean startedEmpty;
     private final Map<String, Long> recentSeqNos = new ConcurrentHashMap<>();
+    private final Map<String, DocumentRecord.Update> recentUpdates = new ConcurrentHashMap<>();
 
     /** Each makes the comparison and the write atomic for its ids. */
     private final Object[] locks = new Object[LOCK_COUNT];
@@ -40,11 +43,18 @@ final class BackfillWriter {
 
     /**
      * Applies a live record. The hashes before {@code requestedRange} are complete. Those after it will be read at a
-     * mark past the record, so a put is left to that chunk. A delete is not, because a local chunk has no tombstones.
+     * mark past the record, so a put or update is left to that chunk. A delete is not, because a local chunk has no tombstones.
      */
     void applyLiveRecord(DocumentRecord record, HashRange requestedRange) throws IOException {
         long hash = HashRange.hashId(record.id());
-        if (hash >= requestedRange.end() && record instanceof DocumentRecord.Put) {
+        if (hash >= requestedRange.end() && !(record instanceof DocumentRecord.Delete)) {
+            return;
+        }
+        if (requestedRange.contains(hash) && record instanceof DocumentRecord.Update update) {
+            synchronized (getLock(record)) {
+                recentUpdates.put(update.id(), update);
+                writer.applyRecord(update, ShardWriter.Mode.BACKFILL_PENDING);
+            }
             return;
         }
         if (requestedRange.contains(hash)) {
@@ -71,8 +81,11 @@ final class BackfillWriter {
             }
             synchronized (getLock(document)) {
                 if (recentSeqNos.getOrDefault(document.id(), 0L) < document.seqNo()) {
+                    DocumentRecord.Update update = recentUpdates.get(document.id());
                     writer.applyRecord(
-                            document,
+                            update != null && update.seqNo() > document.seqNo()
+                                    ? document.mergeRecord(update)
+                                    : document,
                             startedEmpty && !changedSinceStart
                                     ? ShardWriter.Mode.BACKFILL_ABSENT
                                     : ShardWriter.Mode.BACKFILL);
@@ -83,17 +96,20 @@ final class BackfillWriter {
     }
 
     int getRecentIdCount() {
-        return recentSeqNos.size();
+        return recentSeqNos.size() + recentUpdates.size();
     }
 
     /** Forgets the live records that every chunk with a mark of at least {@code minimumMark} reflects. */
     void pruneRecentIds(long minimumMark) {
         recentSeqNos.values().removeIf(seqNo -> seqNo <= minimumMark);
+        recentUpdates.values().removeIf(update -> update.seqNo() <= minimumMark);
     }
 
     /** Forgets the live records outside {@code requestedRange}. A later request has a minimum mark past them. */
     void retainRecentIds(HashRange requestedRange) {
-        recentSeqNos.keySet().removeIf(id -> !requestedRange.contains(HashRange.hashId(id)));
+        Predicate<String> isOutside = id -> !requestedRange.contains(HashRange.hashId(id));
+        recentSeqNos.keySet().removeIf(isOutside);
+        recentUpdates.keySet().removeIf(isOutside);
     }
 
     private Object getLock(DocumentRecord record) {

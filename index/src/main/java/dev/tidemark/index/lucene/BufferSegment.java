@@ -6,6 +6,8 @@ import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.MemorySegment;
 import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
+import dev.tidemark.index.updates.IndexedUpdate;
+import dev.tidemark.index.updates.UpdateTables;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StepLimitException;
 import dev.tidemark.mapping.StoredDocuments;
@@ -33,7 +35,7 @@ final class BufferSegment extends MutableSegment {
 
     /** With a {@code spillFile}, the documents can be flushed but not searched. */
     BufferSegment(Schema schema, Vocabularies vocabularies, @Nullable SpillFile spillFile) {
-        super(new FixedBitSet(Long.SIZE));
+        super(new FixedBitSet(Long.SIZE), UpdateTables.EMPTY);
         this.schema = schema;
         this.spillFile = spillFile;
         segment = new MemorySegment(schema.getAnalyzer(), vocabularies, spillFile);
@@ -65,6 +67,9 @@ final class BufferSegment extends MutableSegment {
         } catch (RuntimeException e) {
             onUnindexed.accept(put, e);
             addFields(StoredDocuments.createUnindexedDocument(put));
+        }
+        if (put.contentSeqNo() != put.seqNo()) {
+            tryApplyUpdate(segment.getDocCount() - 1, IndexedUpdate.encodePosition(put));
         }
     }
 
@@ -110,6 +115,17 @@ final class BufferSegment extends MutableSegment {
     int findLiveDocId(BytesRef idTerm, int hash) {
         int docId = segment.findLastDocId(StoredDocuments.ID_FIELD, idTerm);
         return docId >= 0 && isLive(docId) ? docId : -1;
+    }
+
+    @Override
+    @Nullable
+    Long findStoredValue(String fieldName, int docId) {
+        return segment.findOnlyValue(fieldName, docId);
+    }
+
+    @Override
+    public void close() throws IOException {
+        IOUtils.close(super::close, spillFile);
     }
 
     @Override

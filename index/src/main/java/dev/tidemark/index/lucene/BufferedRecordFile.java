@@ -4,6 +4,7 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersionCodec;
 import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.List;
@@ -20,13 +21,18 @@ import org.apache.lucene.util.IOConsumer;
 final class BufferedRecordFile {
     static final String NAME = "buffered.records";
     private static final String FORMAT_NAME = "TidemarkBufferedRecords";
-    private static final int FORMAT_VERSION = 1;
+    private static final int PLAIN_VERSION = 1;
+
+    /** Adds each document's distance from its {@code contentSeqNo}. Only cluster version 0.4 has attribute updates. */
+    private static final int UPDATES_VERSION = 2;
 
     private BufferedRecordFile() {}
 
     static void writeRecords(Directory directory, List<LeafReader> leaves) throws IOException {
         try (IndexOutput output = directory.createOutput(NAME, IOContext.DEFAULT)) {
-            CodecUtil.writeHeader(output, FORMAT_NAME, FORMAT_VERSION);
+            boolean hasUpdates = leaves.stream()
+                    .anyMatch(leaf -> SegmentState.resolveState(leaf).getUpdates() != null);
+            CodecUtil.writeHeader(output, FORMAT_NAME, hasUpdates ? UPDATES_VERSION : PLAIN_VERSION);
             output.writeVInt(leaves.stream().mapToInt(LeafReader::numDocs).sum());
             for (LeafReader leaf : leaves) {
                 StoredDocuments documents = new StoredDocuments(leaf);
@@ -36,6 +42,9 @@ final class BufferedRecordFile {
                         CpuScheduler.yieldCpu();
                         DocumentRecord.Put put = documents.readPut(docId, 0);
                         output.writeLong(put.seqNo());
+                        if (hasUpdates) {
+                            output.writeVLong(put.seqNo() - put.contentSeqNo());
+                        }
                         output.writeString(put.id());
                         writeVersions(output, put);
                         output.writeVInt(put.source().length);
@@ -63,10 +72,11 @@ final class BufferedRecordFile {
             throws IOException {
         try (IndexInput input = directory.openInput(NAME, IOContext.READONCE)) {
             CodecUtil.checksumEntireFile(input);
-            CodecUtil.checkHeader(input, FORMAT_NAME, FORMAT_VERSION, FORMAT_VERSION);
+            int formatVersion = CodecUtil.checkHeader(input, FORMAT_NAME, PLAIN_VERSION, UPDATES_VERSION);
             for (int remainingCount = input.readVInt(); remainingCount > 0; remainingCount--) {
                 CpuScheduler.yieldCpu();
                 long seqNo = input.readLong();
+                long contentSeqNo = formatVersion == UPDATES_VERSION ? seqNo - input.readVLong() : seqNo;
                 String id = input.readString();
                 long markedVersion = input.readLong();
                 long version = markedVersion & Long.MAX_VALUE;
@@ -74,7 +84,8 @@ final class BufferedRecordFile {
                 ExternalVersion externalVersion = ExternalVersionCodec.readExternalVersion(input, header, version);
                 byte[] source = new byte[input.readVInt()];
                 input.readBytes(source, 0, source.length);
-                consumer.accept(new DocumentRecord.Put(seqNo, indexId, id, version, externalVersion, source));
+                consumer.accept(
+                        new DocumentRecord.Put(seqNo, indexId, id, version, externalVersion, contentSeqNo, source));
             }
         }
     }

@@ -1,12 +1,15 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.index.updates.UpdateFiles;
+import dev.tidemark.index.updates.UpdateTables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.FilterLeafReader;
@@ -28,11 +31,14 @@ import org.apache.lucene.util.StringHelper;
  *
  * <p>{@code IndexWriter.commit} stores whatever the writer holds at that moment, which is past the read point. A reader
  * is exactly one tick: its segment files are immutable and stay on disk while it is open, so they are hard-linked, and
- * its deletions, which exist only in memory, are written beside them, as are the documents that it has in memory.
+ * its deletions, which exist only in memory, are written beside them, as are the documents and updates that it has in memory.
  */
 final class CommitFiles {
     private static final long NO_GENERATION = -1;
     private static final int VERIFICATION_BUFFER_BYTES = 64 << 10;
+
+    /** Followed by a segment's name, the key of its update files in the commit's user data. */
+    private static final String UPDATE_FILES_KEY_PREFIX = "updates.";
 
     private CommitFiles() {}
 
@@ -42,7 +48,8 @@ final class CommitFiles {
         SegmentInfos commit = new SegmentInfos(source.getIndexCreatedVersionMajor());
         // A writer that starts from the commit must not reuse a segment name.
         commit.counter = source.counter;
-        OutdatedDocuments.markCommit(commit);
+        Map<String, String> userData = new HashMap<>();
+        OutdatedDocuments.markCommit(userData);
         List<String> segmentFiles = new ArrayList<>();
         List<LeafReader> bufferedLeaves = new ArrayList<>();
         for (LeafReader leaf : snapshot.getLeaves()) {
@@ -50,6 +57,12 @@ final class CommitFiles {
                 SegmentInfo info = segment.getSegmentInfo().info;
                 segmentFiles.addAll(info.files());
                 commit.add(writeDeletions(info, leaf, target));
+                UpdateTables updates = LuceneSnapshot.getUpdates(leaf);
+                segmentFiles.addAll(updates.listFileNames());
+                List<String> updateFiles = UpdateFiles.writeHeapTables(target, updates, leaf.getLiveDocs());
+                if (!updateFiles.isEmpty()) {
+                    userData.put(UPDATE_FILES_KEY_PREFIX + info.name, String.join(",", updateFiles));
+                }
             } else {
                 bufferedLeaves.add(leaf);
             }
@@ -58,6 +71,7 @@ final class CommitFiles {
         target.sync(List.of(target.listAll()));
         snapshot.getWriter().syncFiles(segmentFiles);
         linkFiles(segmentFiles, snapshot.getWriter().getPath(), path);
+        commit.setUserData(userData, false);
         commit.commit(target);
     }
 
@@ -67,14 +81,24 @@ final class CommitFiles {
         }
     }
 
-    /** Returns the names of the files that Lucene knows of the commit in {@code directory}. */
-    static Collection<String> listLuceneFiles(Directory directory) throws IOException {
-        return SegmentInfos.readLatestCommit(directory).files(true);
+    /** Returns the names of the files that a writer needs to start from {@code commit}. */
+    static List<String> listSegmentFiles(SegmentInfos commit) throws IOException {
+        List<String> names = new ArrayList<>(commit.files(true));
+        commit.forEach(segment -> names.addAll(listUpdateFiles(commit, segment.info.name)));
+        return names;
+    }
+
+    /** Returns the update files of one segment of {@code commit}, oldest first. */
+    static List<String> listUpdateFiles(SegmentInfos commit, String segmentName) {
+        String names = commit.getUserData().get(UPDATE_FILES_KEY_PREFIX + segmentName);
+        return names == null ? List.of() : List.of(names.split(",", -1));
     }
 
     /** Returns the names of all files of the commit in {@code directory} but its state, in ascending order. */
     static List<String> listFiles(Directory directory) throws IOException {
-        return Stream.concat(listLuceneFiles(directory).stream(), Stream.of(BufferedRecordFile.NAME))
+        return Stream.concat(
+                        listSegmentFiles(SegmentInfos.readLatestCommit(directory)).stream(),
+                        Stream.of(BufferedRecordFile.NAME))
                 .sorted()
                 .toList();
     }

@@ -8,6 +8,7 @@ import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.TaskRunner;
+import dev.tidemark.index.segment.DerivedIndex;
 import dev.tidemark.index.store.DiskPressure;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.index.store.ShardStorage;
@@ -17,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -47,6 +50,9 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final long backfillBudgetBytes;
     private final AtomicInteger backfillCount = new AtomicInteger();
     private final AtomicInteger verificationEpoch = new AtomicInteger();
+
+    private final FlushSchedule.RunningFlushes runningFlushes = new FlushSchedule.RunningFlushes();
+    private final List<DerivedIndex.Factory<?>> derivedIndexFactories = new CopyOnWriteArrayList<>();
 
     private volatile boolean writesNewFormats = true;
     private volatile TaskRunner taskRunner = (_, _, action) -> action.run();
@@ -162,6 +168,19 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     boolean writesNewFormats() {
         return writesNewFormats;
+    }
+
+    /** Gives each disk segment that a writer opens, flushes or merges from now on an index of {@code factory}. */
+    public void addDerivedIndex(DerivedIndex.Factory<?> factory) {
+        derivedIndexFactories.add(factory);
+    }
+
+    List<DerivedIndex.Factory<?>> getDerivedIndexFactories() {
+        return derivedIndexFactories;
+    }
+
+    FlushSchedule createFlushSchedule() {
+        return new FlushSchedule(runningFlushes, System::nanoTime, new Random());
     }
 
     TaskRunner getTaskRunner() {

@@ -11,8 +11,11 @@ import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.index.updates.UpdateFiles;
+import dev.tidemark.index.updates.UpdateTables;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -42,10 +45,14 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexFormatTooNewException;
 import org.apache.lucene.index.IndexFormatTooOldException;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.StandardDirectoryReader;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,9 +128,11 @@ final class LuceneShardStorage implements ShardStorage {
     @Override
     public ShardWriter openWriter(@Nullable Commit base) throws IOException {
         Path scratchPath = Files.createDirectory(path.resolve("scratch-" + lastId.incrementAndGet()));
+        SegmentInfos segments = new SegmentInfos(Version.LATEST.major);
         if (base != null) {
             try (Directory directory = openCommitDirectory(base.id())) {
-                CommitFiles.linkFiles(CommitFiles.listLuceneFiles(directory), getCommitPath(base.id()), scratchPath);
+                segments = SegmentInfos.readLatestCommit(directory);
+                CommitFiles.linkFiles(CommitFiles.listSegmentFiles(segments), getCommitPath(base.id()), scratchPath);
             }
         }
         String error = base == null ? null : base.state().unindexedDocumentError();
@@ -131,8 +140,8 @@ final class LuceneShardStorage implements ShardStorage {
         writers.removeIf(LuceneWriter::isDestroyed);
         writers.add(writer);
         node.registerWriter(writer);
+        writer.openSegments(segments);
         if (base != null) {
-            writer.warmInitialSegments();
             try (Directory directory = openCommitDirectory(base.id())) {
                 BufferedRecordFile.readRecords(
                         directory, shard.indexId(), record -> writer.applyRecord(record, ShardWriter.Mode.LIVE));
@@ -150,12 +159,25 @@ final class LuceneShardStorage implements ShardStorage {
             BufferedRecordFile.readRecords(
                     directory, shard.indexId(), put -> buffer.addDocument(put, false, (_, _) -> {}));
             DirectoryReader reader = node.getMappingBudget().reserveMappings(DirectoryReader.open(directory));
-            List<LeafReader> leaves = new ArrayList<>(LuceneSnapshot.listLeaves(reader));
-            node.warmSegments(shard, leaves);
-            if (buffer.getLiveCount() > 0) {
-                leaves.add(buffer.getReader());
+            UpdateFiles updateFiles =
+                    new UpdateFiles(directory, _ -> node.getMappingBudget().reserveMapping());
+            List<Closeable> references = new ArrayList<>(List.of(reader::decRef));
+            try (Closeable _ = () -> IOUtils.close(references)) {
+                List<LeafReader> leaves = new ArrayList<>();
+                SegmentInfos segments = ((StandardDirectoryReader) reader).getSegmentInfos();
+                for (SegmentReader segment : DiskSegments.listReaders(reader)) {
+                    UpdateTables updates =
+                            updateFiles.openFiles(CommitFiles.listUpdateFiles(segments, segment.getSegmentName()));
+                    references.add(updates::releaseFiles);
+                    leaves.add(LuceneSnapshot.createFinalLeaf(segment, updates));
+                }
+                node.warmSegments(shard, leaves);
+                if (buffer.getLiveCount() > 0) {
+                    leaves.add(buffer.publishState().getReader());
+                }
+                reader.incRef();
+                return new LuceneSnapshot(shard.indexId(), reader, leaves, null);
             }
-            return new LuceneSnapshot(shard.indexId(), reader, leaves, null);
         }
     }
 

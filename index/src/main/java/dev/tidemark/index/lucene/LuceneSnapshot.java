@@ -4,7 +4,10 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.search.cache.CachedShard;
+import dev.tidemark.index.segment.SegmentContent;
+import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.index.updates.UpdateTables;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.Closeable;
 import java.io.IOException;
@@ -51,7 +54,7 @@ public final class LuceneSnapshot implements Snapshot {
     /**
      * Takes over one reference to {@code base}, which belongs to {@code writer}, or to a commit if that is null.
      *
-     * @param leaves segments of {@code base}, which may have further deletions, and segments in memory
+     * @param leaves segments of {@code base}, which may have further deletions and updates, and segments in memory
      */
     LuceneSnapshot(long indexId, DirectoryReader base, List<LeafReader> leaves, @Nullable LuceneWriter writer)
             throws IOException {
@@ -65,6 +68,9 @@ public final class LuceneSnapshot implements Snapshot {
                 closingThread = Thread.currentThread();
             }
         };
+        for (LeafReader leaf : leaves) {
+            resources.add(getUpdates(leaf).acquireFiles());
+        }
         resources.add(base::decRef);
         searcher = new IndexSearcher(reader);
         // Lucene's cache builds a whole-segment bit set under shared locks, which defeats early termination.
@@ -87,6 +93,20 @@ public final class LuceneSnapshot implements Snapshot {
 
     static List<LeafReader> listLeaves(DirectoryReader reader) {
         return reader.leaves().stream().map(LeafReaderContext::reader).toList();
+    }
+
+    static UpdateTables getUpdates(LeafReader leaf) {
+        return UpdateTables.resolveTables(SegmentState.resolveState(leaf).getUpdates());
+    }
+
+    /** Returns the leaf of a {@code segment} that receives no further changes. */
+    static LeafReader createFinalLeaf(LeafReader segment, UpdateTables updates) {
+        return SegmentState.createInitial(
+                        new SegmentContent(segment),
+                        DiskSegment.copyLiveDocs(segment),
+                        segment.numDocs(),
+                        updates.findUpdates())
+                .getReader();
     }
 
     DirectoryReader getBase() {

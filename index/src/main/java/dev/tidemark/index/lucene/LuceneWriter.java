@@ -3,13 +3,18 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.index.runtime.BackgroundTasks;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.TaskRunner;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.runtime.WorkClass;
+import dev.tidemark.index.segment.DerivedIndex;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.index.updates.UpdateFiles;
+import dev.tidemark.index.updates.UpdateTable;
 import dev.tidemark.mapping.Schema;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -17,6 +22,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,9 +33,11 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.StandardDirectoryReader;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +60,8 @@ final class LuceneWriter implements ShardWriter {
     private final Path path;
     private final Directory directory;
     private final ShardMergePolicy mergePolicy;
+    private final Services services;
+    private final DiskSegments diskSegments;
     private final IndexWriter writer;
     private final IndexMetrics metrics;
 
@@ -74,15 +84,13 @@ final class LuceneWriter implements ShardWriter {
     private volatile long bufferBytes = MAX_BUFFER_BYTES;
 
     // The fields below are guarded by this.
-    /** Null before the first record or snapshot, and after closing. */
+    /** Null before {@link #openSegments}, and after closing. */
     private @Nullable BufferedIndex buffered;
 
     private @Nullable LuceneSnapshot latestSnapshot;
 
     /** Set from the first record of a backfill until its result has been committed. Flushes and merges read it. */
     private volatile boolean backfilling;
-
-    private boolean closed;
 
     LuceneWriter(
             LuceneNodeStorage node,
@@ -100,12 +108,14 @@ final class LuceneWriter implements ShardWriter {
         metrics = node.getMetrics();
         directory = new ScratchDirectory(node.openDirectory(path));
         mergePolicy = new ShardMergePolicy(node.getDiskBudget(), node.getMappingBudget()::requiresCompoundFiles);
+        services = new Services(new UpdateFiles(directory, this::registerUpdateFile));
+        diskSegments = new DiskSegments(services);
         IndexWriterConfig config = WriterConfigs.createConfig(
                 schema,
                 node::writesNewFormats,
-                mergePolicy,
+                new AdoptedSegmentPolicy(mergePolicy, diskSegments),
                 this::runMerge,
-                segment -> warmSegments(List.of(segment)),
+                diskSegments::prepareMergedSegment,
                 failure -> {
                     if (!destroyed.get()) {
                         onFailure.accept(failure);
@@ -118,12 +128,12 @@ final class LuceneWriter implements ShardWriter {
     public synchronized void applyRecord(DocumentRecord record, Mode mode) throws IOException {
         BufferedIndex index = getIndex();
         if (mode == Mode.LIVE) {
-            index.applyRecord(record, false, limitsSteps, computeMaxBufferBytes());
+            index.applyRecord(record, mode, limitsSteps, computeMaxBufferBytes());
             return;
         }
         setBackfilling(true);
         index.makeFlushOnly();
-        index.applyRecord(record, mode == Mode.BACKFILL_ABSENT, limitsSteps, node.getBackfillBufferBytes());
+        index.applyRecord(record, mode, limitsSteps, node.getBackfillBufferBytes());
     }
 
     @Override
@@ -166,16 +176,21 @@ final class LuceneWriter implements ShardWriter {
         }
     }
 
-    /** Warms the segments of the commit that this writer starts from. The writer's reader pool keeps them open. */
-    void warmInitialSegments() throws IOException {
-        try (DirectoryReader reader = node.getMappingBudget().reserveMappings(DirectoryReader.open(writer))) {
-            warmSegments(LuceneSnapshot.listLeaves(reader));
+    /** Opens and warms the segments of {@code commit}, whose files the directory has. It precedes every other call. */
+    synchronized void openSegments(SegmentInfos commit) throws IOException {
+        DirectoryReader reader = openReader();
+        try {
+            diskSegments.openSegments(reader, commit);
+        } catch (IOException | RuntimeException | InternalError e) {
+            IOUtils.closeWhileHandlingException(diskSegments, reader);
+            throw e;
         }
+        buffered = new BufferedIndex(writer, reader, schema, diskSegments, node.createFlushSchedule(), services);
     }
 
     /** Frees the memory of the backfill. */
-    synchronized void finishBackfill() throws IOException {
-        if (!closed) {
+    synchronized void finishBackfill() {
+        if (buffered != null) {
             setBackfilling(false);
             getIndex().discardVocabularies();
         }
@@ -245,25 +260,14 @@ final class LuceneWriter implements ShardWriter {
         node.getTaskRunner().runTask(shard, backfilling ? WorkClass.MAINTENANCE : WorkClass.APPLY, action);
     }
 
-    private void warmSegments(List<LeafReader> segments) {
-        node.warmSegments(shard, segments);
+    private Closeable registerUpdateFile(String fileName) {
+        Closeable mapping = node.getMappingBudget().reserveMapping();
+        return () -> IOUtils.close(mapping, () -> directory.deleteFile(fileName));
     }
 
-    private BufferedIndex getIndex() throws IOException {
-        if (closed) {
-            throw new AlreadyClosedException("the writer of shard " + shard + " is closed");
-        }
+    private BufferedIndex getIndex() {
         if (buffered == null) {
-            buffered = new BufferedIndex(
-                    writer,
-                    schema,
-                    this::openReader,
-                    flush -> {
-                        node.getDiskBudget().checkFlush(segmentBytes);
-                        runTask(flush);
-                    },
-                    this::warmSegments,
-                    this::reportUnindexed);
+            throw new AlreadyClosedException("the writer of shard " + shard + " is closed");
         }
         return buffered;
     }
@@ -297,11 +301,11 @@ final class LuceneWriter implements ShardWriter {
     private LuceneSnapshot createSnapshot(@Nullable LuceneSnapshot previous) throws IOException {
         BufferedIndex index = getIndex();
         index.makeSearchable();
-        index.maybeFlush(() -> finishedMergeCount.get() > openedMergeCount);
+        index.maybeFlush(computeMaxBufferBytes(), () -> finishedMergeCount.get() > openedMergeCount);
         if (!index.isFlushing()) {
             adoptedMergeCount = openedMergeCount;
         }
-        List<LeafReader> leaves = index.listLeaves();
+        List<LeafReader> leaves = index.publishStates(computeMaxBufferBytes());
         if (previous != null && previous.getLeaves().equals(leaves)) {
             return previous;
         }
@@ -328,7 +332,6 @@ final class LuceneWriter implements ShardWriter {
         BufferedIndex index = buffered;
         latestSnapshot = null;
         buffered = null;
-        closed = true;
         setBackfilling(false);
         IOUtils.close(snapshot == null ? null : snapshot::close, index == null ? null : index::close);
     }
@@ -336,6 +339,77 @@ final class LuceneWriter implements ShardWriter {
     private void releaseReference() {
         if (referenceCount.decrementAndGet() == 0) {
             destroy();
+        }
+    }
+
+    private final class Services implements WriterServices {
+        private final UpdateFiles updateFiles;
+
+        Services(UpdateFiles updateFiles) {
+            this.updateFiles = updateFiles;
+        }
+
+        @Override
+        public ShardId getShard() {
+            return shard;
+        }
+
+        @Override
+        public DirectoryReader openReader() throws IOException {
+            return LuceneWriter.this.openReader();
+        }
+
+        @Override
+        public void runFlush(TaskScope.Action flush) throws IOException {
+            node.getDiskBudget().checkFlush(segmentBytes);
+            runTask(flush);
+        }
+
+        @Override
+        public void requestMerges() {
+            Thread.ofPlatform().name("index-merge-selection").daemon().start(() -> {
+                try {
+                    writer.maybeMerge();
+                } catch (IOException | IllegalStateException e) {
+                    // The writer is closed, or has reported its failure, or the next request meets the same error.
+                    LOG.debug("Shard {} cannot select merges: {}", shard, e.toString());
+                }
+            });
+        }
+
+        @Override
+        public CompletableFuture<UpdateTable> submitMerge(boolean freesHeap, IOSupplier<UpdateTable> task) {
+            return BackgroundTasks.startTask(
+                    "index-update-merge",
+                    freesHeap
+                            ? this::runFlush
+                            : action -> node.getTaskRunner().runTask(shard, WorkClass.MAINTENANCE, action),
+                    task);
+        }
+
+        @Override
+        public long getMaxMergeBytes() {
+            return node.getDiskBudget().getMaxMergeBytes();
+        }
+
+        @Override
+        public UpdateFiles getUpdateFiles() {
+            return updateFiles;
+        }
+
+        @Override
+        public List<DerivedIndex.Factory<?>> getDerivedIndexFactories() {
+            return node.getDerivedIndexFactories();
+        }
+
+        @Override
+        public void warmSegment(LeafReader segment) {
+            node.warmSegments(shard, List.of(segment));
+        }
+
+        @Override
+        public void reportUnindexed(DocumentRecord.Put put, RuntimeException cause) {
+            LuceneWriter.this.reportUnindexed(put, cause);
         }
     }
 }

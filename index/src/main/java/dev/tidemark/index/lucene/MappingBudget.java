@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,12 @@ final class MappingBudget {
     /** Returns whether segments use over an eighth of the limit, from which on new ones are compound files. */
     boolean requiresCompoundFiles() {
         return mappingCount.get() > processLimit / 8;
+    }
+
+    /** Counts one file until the result is closed. */
+    Closeable reserveMapping() {
+        mappingCount.incrementAndGet();
+        return mappingCount::decrementAndGet;
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.index.updates.UpdateTables;
 import dev.tidemark.mapping.Schema;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
@@ -30,6 +32,7 @@ final class MemorySegmentCopier {
     /** Returns a new snapshot with the live documents of {@code snapshot}. The new files are mapped, and already deleted. */
     synchronized LuceneSnapshot copySnapshot(ShardId shard, Schema schema, LuceneSnapshot snapshot) throws IOException {
         List<LeafReader> leaves = new ArrayList<>();
+        List<UpdateTables> copiedUpdates = new ArrayList<>();
         DirectoryReader copy = null;
         IOUtils.rm(path);
         try (Closeable _ = () -> IOUtils.rm(path);
@@ -45,18 +48,23 @@ final class MemorySegmentCopier {
                                 _ -> {}))) {
             for (LeafReader leaf : snapshot.getLeaves()) {
                 if (FilterLeafReader.unwrap(leaf) instanceof MemoryReader memory) {
-                    writer.addIndexes(memory.sortForFlush(leaf.getLiveDocs(), schema.getIndexSort()));
+                    MemoryReader.SortedDocuments sorted =
+                            memory.sortForFlush(leaf.getLiveDocs(), schema.getIndexSort());
+                    writer.addIndexes(sorted.reader());
+                    copiedUpdates.add(LuceneSnapshot.getUpdates(leaf).reorderDocuments(sorted.docMap()));
                 } else {
                     leaves.add(leaf);
                 }
             }
             copy = node.getMappingBudget().reserveMappings(DirectoryReader.open(writer));
-            node.warmSegments(shard, LuceneSnapshot.listLeaves(copy));
+            for (LeafReaderContext leaf : copy.leaves()) {
+                leaves.add(LuceneSnapshot.createFinalLeaf(leaf.reader(), copiedUpdates.get(leaf.ord)));
+                node.warmSegments(shard, List.of(leaves.getLast()));
+            }
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(copy);
             throw e;
         }
-        leaves.addAll(LuceneSnapshot.listLeaves(copy));
         return createSnapshot(shard, snapshot.getBase(), leaves, copy);
     }
 

@@ -23,8 +23,8 @@ final class OutdatedDocuments {
 
     private OutdatedDocuments() {}
 
-    static void markCommit(SegmentInfos commit) {
-        commit.setUserData(Map.of(MARKER_KEY, "true"), false);
+    static void markCommit(Map<String, String> userData) {
+        userData.put(MARKER_KEY, "true");
     }
 
     /** Reads every document of an unmarked commit of indexing version 1. Later versions have always had the same limits. */

@@ -1,6 +1,7 @@
 package dev.tidemark.index.memory;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Any number of longs per document. One thread appends values while others read views. */
 final class LongColumn {
@@ -34,6 +35,12 @@ final class LongColumn {
         starts[endDocId] = valueCount + 1;
         minimum = Math.min(minimum, value);
         maximum = Math.max(maximum, value);
+    }
+
+    /** Returns null unless {@code docId} has exactly one value. */
+    @Nullable
+    Long findOnlyValue(int docId) {
+        return docId < endDocId && starts[docId + 1] - starts[docId] == 1 ? Long.valueOf(values[starts[docId]]) : null;
     }
 
     View createView() {

@@ -100,6 +100,11 @@ final class MemoryField {
         return postings instanceof InvertedIndex index ? index.findLastDocId(term) : -1;
     }
 
+    @Nullable
+    Long findOnlyValue(int docId) {
+        return values.findOnlyValue(docId);
+    }
+
     View createView(int fieldNumber) {
         FieldInfo info = new FieldInfo(
                 name,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
@@ -54,12 +55,17 @@ public final class MemoryReader extends LeafReader {
      * Returns the {@code liveDocs} in the order of {@code sort}, for {@code IndexWriter.addIndexes} alone: the field
      * statistics still count the omitted documents, and that method computes its own.
      */
-    public CodecReader sortForFlush(@Nullable Bits liveDocs, Sort sort) throws IOException {
+    public SortedDocuments sortForFlush(@Nullable Bits liveDocs, Sort sort) throws IOException {
         DocumentOrder sortedOrder = DocumentOrder.createSortedOrder(this, liveDocs, sort);
         Map<String, MemoryField.View> sortedFields = new LinkedHashMap<>(fields);
         sortedFields.replaceAll((_, field) -> field.reorderColumns(sortedOrder));
-        return SlowCodecReaderWrapper.wrap(new MemoryReader(sortedFields, sortedOrder, segmentBytes));
+        return new SortedDocuments(
+                SlowCodecReaderWrapper.wrap(new MemoryReader(sortedFields, sortedOrder, segmentBytes)),
+                sortedOrder::getReaderDocId);
     }
+
+    /** {@code docMap} maps a doc id in order of arrival to that in {@code reader}, or to -1 for an omitted document. */
+    public record SortedDocuments(CodecReader reader, IntUnaryOperator docMap) {}
 
     /** The values of a numeric field by doc id, and their extremes. The array must not be modified. */
     public record DenseValues(long[] values, long minimum, long maximum) {}

@@ -82,6 +82,12 @@ public final class MemorySegment {
         return field == null ? -1 : field.findLastDocId(term);
     }
 
+    /** Returns the doc value of {@code docId} in a numeric field, or null unless it has exactly one. */
+    public @Nullable Long findOnlyValue(String fieldName, int docId) {
+        MemoryField field = fields.get(fieldName);
+        return field == null ? null : field.findOnlyValue(docId);
+    }
+
     /** Returns the documents added so far, in order of arrival. The reader holds only heap, and need not be closed. */
     public MemoryReader openReader() {
         Map<String, MemoryField.View> views = new LinkedHashMap<>();

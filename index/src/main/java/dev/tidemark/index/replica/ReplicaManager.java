@@ -14,6 +14,7 @@ import dev.tidemark.index.replica.ReplicaSlot.Evicted;
 import dev.tidemark.index.replica.ReplicaSlot.Obsolete;
 import dev.tidemark.index.replica.ReplicaSlot.Retained;
 import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.store.MissingContentException;
 import dev.tidemark.mapping.StepLimitException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -429,6 +431,11 @@ public final class ReplicaManager {
                     shard, pointHistory.getRecentSeqNo(), getRegion().getPointSeqNo());
             stopReplica(shard, slot);
             reportFailure(shard, cause instanceof StepLimitException ? cause.getMessage() : null);
+            // A replay from the replica's own commits would fail at the same record.
+            if (Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+                    .anyMatch(MissingContentException.class::isInstance)) {
+                slot.discardFiles();
+            }
         }
     }
 }

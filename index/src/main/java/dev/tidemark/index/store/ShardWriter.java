@@ -13,10 +13,16 @@ public interface ShardWriter extends AutoCloseable {
         /** Costs less, but the next snapshot first writes the documents in memory to the disk. */
         BACKFILL,
         /** As {@link #BACKFILL}, for an id of which the caller knows that the shard has no document. */
-        BACKFILL_ABSENT
+        BACKFILL_ABSENT,
+        /** As {@link #BACKFILL}, for an id whose chunk is outstanding. An update is ignored if the shard lacks its content. */
+        BACKFILL_PENDING
     }
 
-    /** Replaces or deletes the document. A document that cannot be indexed is stored unindexed (I2). */
+    /**
+     * Replaces, updates or deletes the document. A document that cannot be indexed is stored unindexed (I2).
+     *
+     * @throws MissingContentException for an update of a document that is absent, or has another {@code contentSeqNo}
+     */
     void applyRecord(DocumentRecord record, Mode mode) throws IOException;
 
     /** While set, {@link #applyRecord} throws a {@code StepLimitException} for an analysis that may never end. It does not block. */

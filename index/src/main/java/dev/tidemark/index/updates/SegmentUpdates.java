@@ -1,5 +1,6 @@
 package dev.tidemark.index.updates;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Set;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -30,6 +31,14 @@ public interface SegmentUpdates {
 
     /** Returns the lookup of the entries' {@code seq_no}. */
     ValueLookup openSeqNos() throws IOException;
+
+    /**
+     * Keeps the entries readable until the result is closed, for a reader that holds no snapshot of this tick. Returns null
+     * if a file is closed already.
+     */
+    default @Nullable Closeable tryAcquireFiles() throws IOException {
+        return () -> {};
+    }
 
     @Nullable
     UpdateEntry findEntry(int docId) throws IOException;

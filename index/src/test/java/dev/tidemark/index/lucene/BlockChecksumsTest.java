@@ -20,6 +20,7 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PhraseQuery;
@@ -83,7 +84,7 @@ class BlockChecksumsTest {
             System.arraycopy(maxStringLength, 0, corrupt, offset, maxStringLength.length);
             Files.write(path.resolve(name), corrupt);
             if (!Arrays.equals(corrupt, original)) {
-                assertThatThrownBy(() -> CommitFiles.listLuceneFiles(directory))
+                assertThatThrownBy(() -> CommitFiles.listSegmentFiles(SegmentInfos.readLatestCommit(directory)))
                         .isInstanceOf(CorruptIndexException.class)
                         .hasMessageContaining(name)
                         .satisfies(failure ->

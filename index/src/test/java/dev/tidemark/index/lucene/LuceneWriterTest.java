@@ -11,9 +11,9 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
-import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.RandomDocuments;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
@@ -201,7 +201,7 @@ class LuceneWriterTest {
                 await().atMost(Duration.ofMinutes(1))
                         .pollDelay(Duration.ZERO)
                         .until(() -> Thread.getAllStackTraces().keySet().stream()
-                                .noneMatch(thread -> thread.getName().startsWith("Lucene Merge")));
+                                .noneMatch(thread -> thread.getName().matches("Lucene Merge.*|index-merge-selection")));
             }
             await().atMost(Duration.ofMinutes(1)).until(() -> {
                 writer.openSnapshot().close();
@@ -308,7 +308,7 @@ class LuceneWriterTest {
     private static int countLargestBuffer(List<LuceneSnapshot> snapshots) {
         return snapshots.stream()
                 .flatMap(snapshot -> snapshot.getLeaves().stream())
-                .filter(MemoryReader.class::isInstance)
+                .filter(leaf -> new SegmentContent(leaf).isInMemory())
                 .mapToInt(LeafReader::maxDoc)
                 .max()
                 .orElse(0);

@@ -92,7 +92,9 @@ class MemorySegmentTest {
         List<String> flushed = describeWrittenSegment(
                 schema,
                 true,
-                writer -> writer.addIndexes(segment.openReader().sortForFlush(liveDocs, schema.getIndexSort())));
+                writer -> writer.addIndexes(segment.openReader()
+                        .sortForFlush(liveDocs, schema.getIndexSort())
+                        .reader()));
         assertThat(flushed).isEqualTo(describeLuceneSegment(schema, liveDocuments, true));
     }
 
@@ -207,7 +209,10 @@ class MemorySegmentTest {
             return describeWrittenSegment(
                     schema,
                     true,
-                    writer -> writer.addIndexes(flushOnly.openReader().sortForFlush(liveDocs, schema.getIndexSort())));
+                    writer -> writer.addIndexes(flushOnly
+                            .openReader()
+                            .sortForFlush(liveDocs, schema.getIndexSort())
+                            .reader()));
         }
     }
 

@@ -11,9 +11,12 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.AttributePatch;
+import dev.tidemark.core.record.AttributeValue;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.RecordCodec;
@@ -60,8 +63,27 @@ final class ModelHome {
     }
 
     void putDocument(String id, String title) {
-        byte[] source = ("{\"title\":\"" + title + "\"}").getBytes(StandardCharsets.UTF_8);
+        byte[] source = ("{\"title\":\"" + title + "\",\"views\":0}").getBytes(StandardCharsets.UTF_8);
         appendDocument(new DocumentRecord.Put(++seqNo, INDEX_ID, id, seqNo, source));
+    }
+
+    /** Returns false if {@code id} has no document. */
+    boolean tryUpdateViews(String id, int viewCount) {
+        NavigableMap<Long, DocumentRecord> versions = versionsById.get(id);
+        if (versions == null || !(versions.lastEntry().getValue() instanceof DocumentRecord.Put put)) {
+            return false;
+        }
+        AttributeValue views =
+                new AttributeValue("views", 1, String.valueOf(viewCount).getBytes(StandardCharsets.UTF_8));
+        appendDocument(new DocumentRecord.Update(
+                ++seqNo,
+                INDEX_ID,
+                id,
+                seqNo,
+                ExternalVersion.NONE,
+                put.contentSeqNo(),
+                new AttributePatch(List.of(views))));
+        return true;
     }
 
     void deleteDocument(String id) {
@@ -139,7 +161,8 @@ final class ModelHome {
 
     private Generation createGeneration(Generation.Source source, List<List<String>> placement, String titleType) {
         String body = "{\"settings\":{\"number_of_shards\":" + placement.size()
-                + "},\"mappings\":{\"properties\":{\"title\":{\"type\":\"" + titleType + "\"}}}}";
+                + "},\"mappings\":{\"properties\":{\"views\":{\"type\":\"long\"},\"title\":{\"type\":\"" + titleType
+                + "\"}}}}";
         Layout layout = Layouts.parseLayout(Json.MAPPER.readTree(body), null, Settings.DEFAULTS);
         return new Generation(highestGeneration, seqNo + 1, layout, source, Map.of(REGION, placement));
     }
@@ -164,7 +187,10 @@ final class ModelHome {
     }
 
     private void appendDocument(DocumentRecord record) {
-        versionsById.computeIfAbsent(record.id(), _ -> new TreeMap<>()).put(record.seqNo(), record);
+        NavigableMap<Long, DocumentRecord> versions = versionsById.computeIfAbsent(record.id(), _ -> new TreeMap<>());
+        versions.put(
+                record.seqNo(),
+                versions.isEmpty() ? record : versions.lastEntry().getValue().mergeRecord(record));
         appendBatch(List.of(record));
     }
 

@@ -264,17 +264,23 @@ class RebuildRecoveryTest extends RecoveryFixture {
         VolatileStorage storage = region.processes.get("b").storage();
         String directory = storage.describeShard(getTargetStatus("b").shard());
         Path disk = region.crashNode("a");
+        region.homeRequests.clear();
         // The next prefetch, which has only links to the files of this commit, is cancelled.
         List<Path> copiedFiles = storage.listCommitFiles().stream()
                 .filter(file -> file.startsWith(directory) && Files.exists(file.resolveSibling("commit.state")))
                 .toList();
         region.simulation.runFor(Duration.ofSeconds(8));
         assertThat(copiedFiles).isNotEmpty().isSubsetOf(storage.listCommitFiles());
+        assertThat(region.processes.get("b").metrics().backfilledDocuments().count())
+                .isZero();
         region.startNode("a", disk);
         region.processes.get("c").storage().pressure = DiskPressure.NONE;
         region.awaitConvergence();
-        assertThat(region.processes.get("b").metrics().backfilledDocuments().count())
-                .isZero();
+        // The relay has trimmed the log past both commits. Either node may fill that gap, but neither may start over.
+        assertThat(region.homeRequests)
+                .filteredOn(request ->
+                        HashRange.ofShard(0, 2).contains(request.range().start()))
+                .allMatch(request -> request.sinceSeqNo() > 0);
     }
 
     @Test

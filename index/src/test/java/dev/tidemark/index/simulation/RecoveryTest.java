@@ -3,6 +3,8 @@ package dev.tidemark.index.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
 import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
@@ -33,6 +35,18 @@ class RecoveryTest extends RecoveryFixture {
         region.crashNode("b");
         region.startNode("a", region.createDisk());
         region.startNode("b", region.createDisk());
+        region.awaitConvergence();
+        assertThat(region.homeRequests).isNotEmpty();
+    }
+
+    @Test
+    void replicasThatLackTheContentOfAnUpdateAreRestoredFromHome() {
+        region.processes.values().forEach(process -> process.storage().faulty = true);
+        region.home.putDocument("lost", "word");
+        long putSeqNo = region.home.getSeqNo();
+        DocumentRecord substitute = new DocumentRecord.Delete(putSeqNo, ModelHome.INDEX_ID, "lost", putSeqNo);
+        region.home.batchesByLastSeqNo.put(putSeqNo, Batch.encodeRecords(List.of(substitute)));
+        assertThat(region.home.tryUpdateViews("lost", 1)).isTrue();
         region.awaitConvergence();
         assertThat(region.homeRequests).isNotEmpty();
     }

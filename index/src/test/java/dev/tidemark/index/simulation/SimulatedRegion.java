@@ -215,7 +215,10 @@ final class SimulatedRegion implements AutoCloseable {
         if (writing && random.nextInt(4) == 0) {
             home.deleteDocument(id);
         } else if (writing) {
-            home.putDocument(id, "word" + random.nextInt(100));
+            int value = random.nextInt(100);
+            if (value % 2 == 0 || !home.tryUpdateViews(id, value)) {
+                home.putDocument(id, "word" + value);
+            }
         }
     }
 
@@ -319,6 +322,7 @@ final class SimulatedRegion implements AutoCloseable {
     }
 
     private static String describeDocument(DocumentRecord.Put put) {
-        return put.id() + "@" + put.seqNo() + "v" + put.version() + new String(put.source(), StandardCharsets.UTF_8);
+        return put.id() + "@" + put.seqNo() + "c" + put.contentSeqNo() + "v" + put.version()
+                + new String(put.source(), StandardCharsets.UTF_8);
     }
 }
