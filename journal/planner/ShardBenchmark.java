@@ -1,0 +1,132 @@
+package dev.tidemark.index.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.*;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.index.lucene.*;
+import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.view.ShardView;
+import dev.tidemark.rig.workload.*;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.*;
+import java.util.*;
+import java.util.concurrent.*;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Measures the CPU time of searches on one node's shards, from parsing to serializing, under the standard writes. It reuses
+ * no response. Arguments: {@code load|marketplace/mix|marketplace/unique|mix|CLASS/mix|FILE.jsonl} and a directory.
+ */
+public final class ShardBenchmark {
+    static final int LISTING_COUNT = Integer.getInteger("listingCount", 3_000_000);
+    static final int SHARD_COUNT = Integer.getInteger("shardCount", 1);
+    static final ListingGenerator LISTINGS = new ListingGenerator(7, LISTING_COUNT);
+    static final SearchLimits LIMITS = SearchLimits.readLimits(Settings.DEFAULTS);
+    static final Layout LAYOUT = Layouts.parseLayout(
+            Json.MAPPER.readTree(new ListingIndex("listings").createIndexRequest(SHARD_COUNT, 0, Map.of()).body()), null, Settings.DEFAULTS);
+    static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    record Request(String className, byte[] body) {}
+
+    final ThreadEventLoop loop = new ThreadEventLoop("loop");
+    final LuceneNodeStorage storage;
+    final SearchNode node;
+    final List<WrittenShard> shards = new ArrayList<>();
+
+    ShardBenchmark(Path directory) throws Exception {
+        storage = new LuceneNodeStorage(directory, IndexMetrics.registerMeters(new SimpleMeterRegistry()));
+        storage.listShards();
+        node = new SearchNode(storage);
+        for (int number = 0; number < SHARD_COUNT; number++) {
+            shards.add(new WrittenShard(storage, number));
+        }
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
+            failure.printStackTrace();
+            Runtime.getRuntime().halt(1);
+        });
+        ShardBenchmark benchmark = new ShardBenchmark(Path.of(arguments[1]));
+        boolean loads = arguments[0].equals("load");
+        List<Thread> writers = benchmark.shards.stream()
+                .map(shard -> Thread.ofPlatform().name("writer").start(() -> shard.runWrites(loads)))
+                .toList();
+        for (Thread writer : loads ? writers : List.<Thread>of()) {
+            writer.join();
+        }
+        Executors.newSingleThreadScheduledExecutor().scheduleAtFixedRate(benchmark.storage::expireVerifiedBlocks, 0, 10, TimeUnit.MILLISECONDS);
+        for (String source : loads ? new String[0] : arguments[0].split(",")) {
+            benchmark.measureSource(source);
+        }
+        System.exit(0);
+    }
+
+    /** Each pass has other requests. The measured passes have the same ones in every run. */
+    void measureSource(String source) throws Exception {
+        SearchGenerator generator = new SearchGenerator(LISTINGS);
+        long endNanos = System.nanoTime() + Integer.getInteger("warmUpSeconds", 25) * 1_000_000_000L;
+        for (int seed = 1000; System.nanoTime() < endNanos; seed++) {
+            measurePass(createRequests(source, generator, seed, 1000));
+        }
+        Map<String, List<Long>> microsByClass = new TreeMap<>();
+        Thread.ofPlatform().name("measured").start(() -> {
+            for (int seed = 0; seed < Integer.getInteger("passCount", 3); seed++) {
+                measurePass(createRequests(source, generator, seed, Integer.getInteger("requestCount", 8000))).forEach((name, nanos) ->
+                        microsByClass.computeIfAbsent(name, _ -> new ArrayList<>()).add(Math.round(nanos.getAverage() / 1000)));
+            }
+        }).join();
+        System.out.println(source + ", segments " + shards.getFirst().listSegmentSizes() + ", CPU µs per pass:");
+        microsByClass.forEach((name, micros) -> System.out.printf("%-20s %s%n", name, micros));
+    }
+
+    Map<String, LongSummaryStatistics> measurePass(List<Request> requests) {
+        Map<String, LongSummaryStatistics> nanosByClass = new HashMap<>();
+        for (Request request : requests) {
+            List<ShardView> views = shards.stream().map(WrittenShard::acquireView).toList();
+            long startNanos = THREADS.getCurrentThreadCpuTime();
+            try (FetchBudget budget = new FetchBudget(LIMITS, new LargeReadPermits(1))) {
+                Json.BINARY_MAPPER.writeValueAsBytes(node.executeSearch(
+                        new ShardSearchRequest(0, 0, "listings", List.of(), request.body(), 0, false), views, new SearchDeadline(loop, LIMITS.timeout()), budget));
+                long nanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+                for (String name : List.of(request.className(), "ALL")) {
+                    nanosByClass.computeIfAbsent(name, _ -> new LongSummaryStatistics()).accept(nanos);
+                }
+            } catch (ApiException _) {
+                nanosByClass.computeIfAbsent(request.className() + " REFUSED", _ -> new LongSummaryStatistics());
+            }
+            views.forEach(ShardView::close);
+        }
+        return nanosByClass;
+    }
+
+    static List<Request> createRequests(String source, SearchGenerator generator, int seed, int count) {
+        SplittableRandom random = new SplittableRandom(seed);
+        if (!source.endsWith(".jsonl")) {
+            SearchMix mix = SearchMix.parseName(source);
+            return IntStream.range(0, count).mapToObj(_ -> generator.createQuery(mix, random))
+                    .map(query -> new Request(query.kind().getLabel(), query.toJson().getBytes(UTF_8))).toList();
+        }
+        List<JsonNode> templates = Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(Path.of(source)).readAll();
+        return IntStream.range(0, count).mapToObj(i -> fillTemplate(templates.get(i % templates.size()), random.nextInt(LISTING_COUNT))).toList();
+    }
+
+    static Request fillTemplate(JsonNode template, int id) {
+        Listing listing = LISTINGS.createListing(id, 0);
+        String[] words = listing.title().split(" ");
+        return new Request(template.get("name").asString(), template.get("body").toString()
+                .replace("$WORD1", words[0]).replace("$WORD2", words[1]).replace("$WORD3", words[2]).replace("$PREFIX", words[1].substring(0, 3))
+                .replace("$TYPO", words[0].substring(0, words[0].length() - 1) + "x").replace("$BRAND", listing.brand())
+                .replace("$CATEGORY", listing.category()).replace("$SELLER", listing.seller()).replace("$ID", "" + id)
+                .replace("$LOCATION", listing.location().lat() + "," + listing.location().lon())
+                .replace("$PRICE", "" + listing.price()).replace("$HIGHER_PRICE", "" + listing.price() * 11 / 10).getBytes(UTF_8));
+    }
+}
