@@ -11,6 +11,7 @@ import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** A number, {@code date} or {@code boolean} field. A boolean is indexed as a term, the others as a long point. */
@@ -55,6 +56,11 @@ public final class NumericMapping extends FieldMapping {
 
     public Term createBooleanTerm(long value) {
         return new Term(getName(), value == 0 ? "F" : "T");
+    }
+
+    /** The inverse of {@link #createBooleanTerm}. */
+    public static long decodeBooleanTerm(BytesRef term) {
+        return term.bytes[term.offset] == 'F' ? 0 : 1;
     }
 
     /** Returns the encoded value, or throws {@link IllegalArgumentException}. */

@@ -68,7 +68,7 @@ final class NodeAggregations implements AggregationContext {
         return new AggregationPass(query, String.valueOf(queryJson), aggregations, this, bucketBudget, cache);
     }
 
-    void collectMatches(AggregationPass pass, List<Segment> segments) {
+    private void collectMatches(AggregationPass pass, List<Segment> segments) {
         for (Segment segment : segments) {
             segment.runRead(() -> {
                 AggregationPass.SegmentCollector collector = pass.openSegment(segment.data());
@@ -123,8 +123,7 @@ final class NodeAggregations implements AggregationContext {
     public CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException {
         // A plan may keep matches by segment index, which both states of a segment share.
         QueryPlans queryPlans = segment.hasEarlierState() ? new QueryPlans(planners, query, false) : getPlans(query);
-        Matcher matcher = queryPlans.getPlan(segment).openMatcher(DocRange.ofSegment(segment), 0, 0);
-        return (docIds, count) -> matcher == null || count == 0 ? 0 : matcher.retainMatches(docIds, count);
+        return queryPlans.openFilter(segment);
     }
 
     @Override

@@ -25,10 +25,9 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
 
 /** One execution of a search, on one thread, over all the shards of it that this node answers for. */
 final class NodeSearch {
@@ -92,15 +91,14 @@ final class NodeSearch {
             }
             QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis());
             Query query = parser.parseQuery(search.query());
-            Query hitQuery =
-                    search.postFilter() == null ? query : addFilter(query, parser.parseQuery(search.postFilter()));
+            Query postFilter = search.postFilter() == null ? null : parser.parseQuery(search.postFilter());
             UnmappedFieldCheck unmappedFields =
                     new UnmappedFieldCheck(views, request.pendingMappingFilter() != null, deadline);
             if (search.hitFields().details() != null) {
                 unmappedFields.checkPatterns(
                         schema, search.hitFields().details().getFieldPatterns());
             }
-            ShardSearchResponse response = executeQueries(parser, query, hitQuery, parseOrder());
+            ShardSearchResponse response = executeQueries(parser, query, postFilter, parseOrder());
             // The filters of aggregations are parsed during the execution.
             unmappedFields.checkPatterns(schema, parser.getFieldPatterns());
             return response;
@@ -112,6 +110,8 @@ final class NodeSearch {
                     400,
                     "too_many_clauses",
                     "the query has more clauses than [limits.max_clause_count] of " + limits.maxClauseCount());
+        } finally {
+            Workspace.getCurrent().finishSearch();
         }
     }
 
@@ -125,7 +125,8 @@ final class NodeSearch {
         return new ShardSearchResponse(0, false, Float.NaN, fetch.hitKeys(), jsons, new byte[0], List.of());
     }
 
-    private ShardSearchResponse executeQueries(QueryParser parser, Query query, Query hitQuery, HitOrder order) {
+    private ShardSearchResponse executeQueries(
+            QueryParser parser, Query query, @Nullable Query postFilter, HitOrder order) {
         KeyPattern.compilePatterns(search.keyPatterns(), deadline::throwIfExpired, fetchBudget::addWorkingBytes);
         NodeAggregations aggregations = new NodeAggregations(
                 parser,
@@ -136,7 +137,7 @@ final class NodeSearch {
                 aggregationCache,
                 request.allowsLargeHistogramKeys());
         AggregationPass pass = search.aggregations().isEmpty() ? null : aggregations.createMatchPass(search, query);
-        boolean counted = pass != null && search.postFilter() == null;
+        boolean counted = pass != null && postFilter == null;
         long docCount = 0;
         for (Segment segment : segments) {
             docCount += segment.data().getMaxDoc();
@@ -148,10 +149,7 @@ final class NodeSearch {
                 counted ? SearchDefinition.NO_HIT_COUNT : computeHitCountLimit(),
                 search.trackScores(),
                 fetchBudget::addWorkingBytes);
-        new HitSearch(segments, this::getPlanner, hitQuery, hits).collectHits(counted ? pass : null);
-        if (pass != null && !counted) {
-            aggregations.collectMatches(pass, segments);
-        }
+        new HitSearch(segments, this::getPlanner, query, postFilter, hits).collectHits(pass);
         List<Candidate> candidates = hits.listCandidates();
         List<byte[]> keys = new ArrayList<>(candidates.size());
         for (Candidate candidate : candidates) {
@@ -228,12 +226,5 @@ final class NodeSearch {
             }
         }
         return hits;
-    }
-
-    private static Query addFilter(Query query, Query filter) {
-        return new BooleanQuery.Builder()
-                .add(query, Occur.MUST)
-                .add(filter, Occur.FILTER)
-                .build();
     }
 }

@@ -35,15 +35,23 @@ final class QueryPlans {
         return plan;
     }
 
+    CachedSegment.BatchFilter openFilter(CachedSegment segment) throws IOException {
+        Matcher matcher = getPlan(segment).openMatcher(DocRange.ofSegment(segment), 0, 0);
+        return (docIds, count) -> matcher == null || count == 0 ? 0 : matcher.retainMatches(docIds, count);
+    }
+
     /** Passes all live matches in {@code segment} to {@code collector}, and finishes it. */
     void collectMatches(CachedSegment segment, AggregationPass.SegmentCollector collector) throws IOException {
         DocRange range = DocRange.ofSegment(segment);
         Matcher matcher = range.end() == 0 ? null : getPlan(segment).openMatcher(range, range.end(), 0);
+        if (matcher != null) {
+            matcher.planLead(range, Long.MAX_VALUE);
+        }
         int[] docIds = Workspace.getCurrent().ints.acquireElement();
         for (int from = 0; matcher != null && from < range.end(); ) {
             Workspace.getCurrent().checkDeadline();
             int to = Math.min(range.end(), matcher.findWindowEnd(from, Workspace.BATCH_SIZE));
-            int count = segment.retainLiveDocuments(docIds, matcher.readMatches(from, to, docIds));
+            int count = matcher.readLiveMatches(segment, from, to, docIds);
             if (count > 0) {
                 collector.collectDocuments(docIds, count);
             }

@@ -2,6 +2,7 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.mapping.NumericType;
 import dev.tidemark.query.aggregation.NumericValues;
 import java.io.IOException;
@@ -42,7 +43,7 @@ final class ValueReader {
             throws IOException {
         this.missingValue = missingValue;
         this.convertsToDouble = convertsToDouble;
-        column = convertsToDouble ? null : segment.findColumn(fieldName);
+        column = convertsToDouble ? null : Workspace.getCurrent().findColumn(segment, fieldName);
         ordinals = column == null && keyword ? DocValues.getSortedSet(segment.getReader(), fieldName) : null;
         numbers = column == null && !keyword
                 ? DocValues.getSortedNumeric(segment.getReader(), fieldName)

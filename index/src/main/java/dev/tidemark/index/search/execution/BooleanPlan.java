@@ -7,16 +7,16 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Documents that match all required clauses and not the prohibited one. An optional clause adds to their scores. */
+/** Documents that match all required clauses and no prohibited one. An optional clause adds to their scores. */
 final class BooleanPlan extends Plan {
     /** Not empty, and in their opening order. */
     private final List<Plan> required;
 
     private final List<Plan> scoring = new ArrayList<>();
     private final @Nullable Plan optional;
-    private final @Nullable Plan prohibited;
+    private final List<Plan> prohibited;
 
-    BooleanPlan(List<Plan> required, @Nullable Plan optional, @Nullable Plan prohibited) {
+    BooleanPlan(List<Plan> required, @Nullable Plan optional, List<Plan> prohibited) {
         super(optional == null ? sumConstantScores(required) : Float.NaN);
         this.required = required;
         this.optional = optional;
@@ -44,12 +44,16 @@ final class BooleanPlan extends Plan {
 
     @Override
     public int getMinMatchCount() throws IOException {
-        return required.size() == 1 && prohibited == null ? required.getFirst().getMinMatchCount() : 0;
+        return required.size() == 1 && prohibited.isEmpty()
+                ? required.getFirst().getMinMatchCount()
+                : 0;
     }
 
     @Override
     public int countLiveMatches(CachedSegment segment) throws IOException {
-        return required.size() == 1 && prohibited == null ? required.getFirst().countLiveMatches(segment) : -1;
+        return required.size() == 1 && prohibited.isEmpty()
+                ? required.getFirst().countLiveMatches(segment)
+                : -1;
     }
 
     @Override
@@ -75,11 +79,30 @@ final class BooleanPlan extends Plan {
         if (matcher != null && optional != null && optionalMinScore > 0) {
             matcher = optional.filterMatcher(matcher, range, optionalMinScore);
         }
-        Matcher excluded = matcher == null || prohibited == null ? null : prohibited.openMatcher(range, cost, 0);
-        return matcher == null || excluded == null
-                ? matcher
-                : ConjunctionMatcher.intersectMatchers(
-                        matcher, new CountingMatcher(List.of(excluded), 0, 0, Matcher.VERIFICATION_COST - 1));
+        return matcher == null || prohibited.isEmpty() ? matcher : excludeProhibited(matcher, range, cost);
+    }
+
+    /** Clauses on packed rows join the test of those rows. The others are tested together. */
+    private @Nullable Matcher excludeProhibited(Matcher requiredMatcher, DocRange range, long leadCost)
+            throws IOException {
+        List<Matcher> exclusions = new ArrayList<>(2);
+        List<Matcher> others = new ArrayList<>(prohibited.size());
+        for (Plan clause : prohibited) {
+            Matcher excluded = clause.openMatcher(range, leadCost, 0);
+            if (excluded != null) {
+                (excluded instanceof RowMatcher ? exclusions : others).add(excluded);
+            }
+        }
+        Matcher union = DisjunctionMatcher.uniteMatchers(others);
+        if (union != null) {
+            exclusions.add(union);
+        }
+        Matcher matcher = requiredMatcher;
+        for (int i = 0; i < exclusions.size() && matcher != null; i++) {
+            matcher = ConjunctionMatcher.intersectMatchers(
+                    matcher, exclusions.get(i).negateMatcher());
+        }
+        return matcher;
     }
 
     @Override

@@ -1,45 +1,36 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.PathVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.ValueIndex;
 import dev.tidemark.query.dsl.ColumnCondition;
-import dev.tidemark.query.dsl.GeoArea;
 import dev.tidemark.query.dsl.NumericRange;
 import java.io.IOException;
-import java.util.Objects;
+import java.util.List;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A condition on numbers or points. It tests a batch by reading doc values. If few documents match, a superset of them from the cached {@link ValueIndex}, or else from Lucene's points, is a further clause.
+ * A condition on numbers or points. It is an interval of doc ids if the segment is sorted by the field, else a clause on the packed
+ * rows. Without those, it tests the values of a batch, and if few documents match, Lucene's points are a further clause.
  */
 final class ColumnPlan extends Plan {
-    /** Testing this many documents costs about as much as a search in a cached index. */
+    /** Testing this many documents costs about as much as a binary search in a column or in a copy. */
     private static final int MIN_COST_FOR_SEARCH = 256;
 
     /** The same for an estimate from Lucene's points. */
     private static final int MIN_COST_FOR_POINTS = 4096;
 
-    /** A random read of a column costs about as much as gathering this many candidates from an index. */
+    /** A random read of a value costs about as much as gathering this many candidates from Lucene's points. */
     private static final int CANDIDATES_PER_RANDOM_READ = 2;
 
-    /** Gathering one candidate costs about as much as scanning this many documents of a column. */
+    /** Gathering one candidate costs about as much as scanning this many values. */
     private static final int SCANNED_DOCUMENTS_PER_CANDIDATE = 8;
-
-    /** The factor by which a segment may have a lower share of candidates than another. */
-    private static final int ESTIMATE_MARGIN = 4;
 
     private final ColumnCondition condition;
     private final @Nullable Plan points;
-
-    // The candidates of the segment that has needed them last.
-    private @Nullable ValueIndex currentIndex;
-    private @Nullable Matcher currentCandidates;
-
-    /** The share of candidates in the index that was searched last. */
-    private double candidateRatio;
 
     /** {@code points} has the same matches, and is null if the field is not indexed. */
     ColumnPlan(ColumnCondition condition, @Nullable Plan points, float score) {
@@ -57,35 +48,26 @@ final class ColumnPlan extends Plan {
     @Nullable
     Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
         CachedSegment segment = range.segment();
-        Column column = segment.findColumn(condition.fieldName());
+        Column column = workspace.findColumn(segment, condition.fieldName());
         if (column != null && condition instanceof NumericRange(String _, long lowest, long highest)) {
             int[] interval = column.findInterval(lowest, highest, leadCost > MIN_COST_FOR_SEARCH);
             if (interval != null) {
                 return interval[0] < interval[1] ? new IntervalMatcher(workspace, interval[0], interval[1]) : null;
             }
         }
+        PathVersion paths = segment.findPaths();
+        if (column != null
+                && !column.isMonotonic()
+                && paths != null
+                && paths.findColumn(condition.fieldName()) != null) {
+            return createRowMatcher(
+                    new ColumnClauses(workspace, condition, paths, column.getCodec()), column, range, leadCost);
+        }
         long maxCandidateCount = Math.min(
                 CANDIDATES_PER_RANDOM_READ * leadCost, (range.end() - range.start()) / SCANNED_DOCUMENTS_PER_CANDIDATE);
-        long estimatedCount = (long) (candidateRatio * segment.getMaxDoc());
-        boolean unselective = column != null && estimatedCount > ESTIMATE_MARGIN * maxCandidateCount;
-        ValueIndex index = leadCost > MIN_COST_FOR_SEARCH && !unselective
-                ? segment.findValueIndex(condition.fieldName(), condition instanceof GeoArea)
-                : null;
-        long candidateCount = unselective ? estimatedCount : segment.getMaxDoc();
+        long candidateCount = segment.getMaxDoc();
         Matcher candidates = null;
-        if (index != null) {
-            workspace.maybeCheckDeadline();
-            int[] slices = index.findSlices(condition.listKeyRanges());
-            candidateCount = 0;
-            for (int i = 0; i < slices.length; i += 2) {
-                candidateCount += slices[i + 1] - slices[i];
-            }
-            candidateRatio = (double) candidateCount / segment.getMaxDoc();
-            candidates = candidateCount < maxCandidateCount ? gatherCandidates(index, slices) : null;
-        } else if (points != null
-                && !unselective
-                && leadCost > MIN_COST_FOR_POINTS
-                && (column == null || !segment.isInMemory())) {
+        if (points != null && column == null && leadCost > MIN_COST_FOR_POINTS) {
             candidates = points.openMatcher(range, leadCost, 0);
             candidateCount = candidates == null ? -1 : candidates.getCost();
         }
@@ -98,18 +80,24 @@ final class ColumnPlan extends Plan {
         return candidates == null ? null : ConjunctionMatcher.intersectMatchers(candidates, test);
     }
 
-    private Matcher gatherCandidates(ValueIndex index, int[] slices) {
-        if (currentCandidates == null || !index.equals(currentIndex)) {
-            workspace.checkDeadline();
-            DocSetMatcher.Builder builder = new DocSetMatcher.Builder(workspace, index.getMaxDoc());
-            for (int i = 0; i < slices.length; i += 2) {
-                builder.addDocuments(index.getDocIds(), slices[i], slices[i + 1]);
-            }
-            currentIndex = index;
-            currentCandidates =
-                    Objects.requireNonNullElse(builder.buildMatcher(), new IntervalMatcher(workspace, 0, 0));
+    private @Nullable Matcher createRowMatcher(ColumnClauses clauses, Column column, DocRange range, long leadCost) {
+        ColumnClauses.Tests tests = clauses.createTests();
+        if (tests == null) {
+            return null;
         }
-        return currentCandidates;
+        CachedSegment segment = range.segment();
+        // Lucene's points would add every updated document to the candidates.
+        Plan plan = segment.getState().hasUpdates(condition.fieldName()) ? null : points;
+        IOSupplier<@Nullable Matcher> pointsOpener =
+                plan == null ? null : () -> plan.openMatcher(range, segment.getMaxDoc(), 0);
+        RowClause clause = leadCost > MIN_COST_FOR_SEARCH
+                ? clauses.createClause(tests.conditions(), pointsOpener)
+                : new RowClause(condition.fieldName(), tests.conditions(), 0.5, List.of());
+        Matcher rows = new RowMatcher(workspace, segment, clauses.paths().getRows(), List.of(clause));
+        return tests.exact()
+                ? rows
+                : ConjunctionMatcher.intersectMatchers(
+                        rows, new ColumnMatcher(segment, column, Matcher.COLUMN_TEST_COST));
     }
 
     private final class ColumnMatcher extends Matcher {

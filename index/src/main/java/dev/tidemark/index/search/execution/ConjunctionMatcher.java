@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.execution;
 
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Documents that match all clauses. The cheapest clause leads, and the others test its batches. */
@@ -11,16 +12,22 @@ final class ConjunctionMatcher extends Matcher {
      */
     private static final int MAX_DENSE_SPACING = 120;
 
-    /** By ascending cost. */
+    /** By ascending {@link #getTestRank}, with at most one {@link RowMatcher}. */
     private final Matcher[] clauses;
 
     // The intersection of the clauses that are intervals.
     private final int start;
     private final int end;
 
-    private ConjunctionMatcher(Matcher[] clauses, int start, int end) {
-        super(clauses[0].workspace, Math.min(clauses[0].getCost(), end - start));
+    /** The first clause, or the {@link RowMatcher}. */
+    private Matcher lead;
+
+    private boolean omitsDeletedDocuments;
+
+    private ConjunctionMatcher(Matcher[] clauses, Matcher cheapest, int start, int end) {
+        super(cheapest.workspace, Math.min(cheapest.getCost(), end - start));
         this.clauses = clauses;
+        lead = cheapest;
         this.start = start;
         this.end = end;
     }
@@ -32,23 +39,41 @@ final class ConjunctionMatcher extends Matcher {
         if (start >= end) {
             return null;
         }
-        Matcher[] clauses = mergeByCost(left.listConjuncts(), right.listConjuncts());
-        return clauses.length == 0
-                ? new IntervalMatcher(left.workspace, start, end)
-                : new ConjunctionMatcher(clauses, start, end);
+        Matcher[] clauses = mergeByRank(left.listConjuncts(), right.listConjuncts());
+        if (clauses.length == 0) {
+            return new IntervalMatcher(left.workspace, start, end);
+        }
+        RowMatcher rows = findRows(clauses);
+        return new ConjunctionMatcher(
+                clauses, rows != null && rows.getCost() < clauses[0].getCost() ? rows : clauses[0], start, end);
     }
 
-    private static Matcher[] mergeByCost(Matcher[] left, Matcher[] right) {
+    private static @Nullable RowMatcher findRows(Matcher[] clauses) {
+        for (Matcher clause : clauses) {
+            if (clause instanceof RowMatcher rows) {
+                return rows;
+            }
+        }
+        return null;
+    }
+
+    private static Matcher[] mergeByRank(Matcher[] left, Matcher[] right) {
         if (left.length == 0 || right.length == 0) {
             return left.length == 0 ? right : left;
         }
         Matcher[] merged = new Matcher[left.length + right.length];
-        for (int i = 0, leftIndex = 0, rightIndex = 0; i < merged.length; i++) {
+        int count = 0;
+        for (int leftIndex = 0, rightIndex = 0; leftIndex + rightIndex < merged.length; ) {
             boolean leftFirst = rightIndex == right.length
-                    || (leftIndex < left.length && left[leftIndex].getCost() <= right[rightIndex].getCost());
-            merged[i] = leftFirst ? left[leftIndex++] : right[rightIndex++];
+                    || (leftIndex < left.length && left[leftIndex].getTestRank() <= right[rightIndex].getTestRank());
+            Matcher next = leftFirst ? left[leftIndex++] : right[rightIndex++];
+            if (count > 0 && merged[count - 1] instanceof RowMatcher rows && next instanceof RowMatcher otherRows) {
+                merged[count - 1] = rows.addClauses(otherRows);
+            } else {
+                merged[count++] = next;
+            }
         }
-        return merged;
+        return count == merged.length ? merged : Arrays.copyOf(merged, count);
     }
 
     @Override
@@ -67,8 +92,56 @@ final class ConjunctionMatcher extends Matcher {
     }
 
     @Override
+    double estimateSelectivity(int maxDoc) {
+        double product = 1;
+        for (Matcher clause : clauses) {
+            product *= clause.estimateSelectivity(maxDoc);
+        }
+        return product;
+    }
+
+    @Override
+    public double planLead(DocRange range, long neededMatchCount) {
+        int maxDoc = range.segment().getMaxDoc();
+        double readRatio = estimateReadRatio(range, neededMatchCount);
+        double firstNanos = Math.min(clauses[0].getCost(), maxDoc) * readRatio * Costs.CANDIDATE_NANOS;
+        RowMatcher rows = findRows(clauses);
+        if (rows == null || readRatio == 0) {
+            return firstNanos;
+        }
+        double testNanos =
+                clauses.length == 1 ? 0 : rows.estimateSelectivity(maxDoc) * maxDoc * readRatio * Costs.CANDIDATE_NANOS;
+        double rivalNanos = rows.equals(clauses[0]) ? Double.POSITIVE_INFINITY : firstNanos;
+        double rowNanos = testNanos + rows.chooseSource(clipRange(range), readRatio, rivalNanos - testNanos);
+        lead = rowNanos < rivalNanos ? rows : clauses[0];
+        omitsDeletedDocuments = lead.equals(rows) || rows.tryOmitDeletedDocuments();
+        return Math.min(rowNanos, rivalNanos);
+    }
+
+    private DocRange clipRange(DocRange range) {
+        return new DocRange(range.segment(), Math.max(start, range.start()), Math.min(end, range.end()));
+    }
+
+    @Override
+    public boolean isStreamed() {
+        return lead.isStreamed();
+    }
+
+    @Override
+    boolean omitsDeletedDocuments() {
+        return omitsDeletedDocuments;
+    }
+
+    @Override
+    public int countLiveMatches(DocRange range, long limit) throws IOException {
+        return clauses.length == 1 && start < range.end() && range.start() < end
+                ? lead.countLiveMatches(clipRange(range), limit)
+                : -1;
+    }
+
+    @Override
     public int findWindowEnd(int from, int maxCount) throws IOException {
-        int windowEnd = from >= end ? end : clauses[0].findWindowEnd(Math.max(from, start), maxCount);
+        int windowEnd = from >= end ? end : lead.findWindowEnd(Math.max(from, start), maxCount);
         return windowEnd >= end ? Integer.MAX_VALUE : windowEnd;
     }
 
@@ -80,11 +153,11 @@ final class ConjunctionMatcher extends Matcher {
         int windowStart = Math.max(from, start);
         int windowEnd = Math.min(to, end);
         int markedCount = 0;
-        while (markedCount < clauses.length && clauses[markedCount].canMarkMatches()) {
+        while (lead.canMarkMatches() && markedCount < clauses.length && clauses[markedCount].canMarkMatches()) {
             markedCount++;
         }
         if (markedCount < 2 || !clauses[0].isDense(windowStart, windowEnd, MAX_DENSE_SPACING)) {
-            return testClauses(1, docIds, clauses[0].readMatches(windowStart, windowEnd, docIds));
+            return testClauses(0, lead, docIds, lead.readMatches(windowStart, windowEnd, docIds));
         }
         WindowBitSet intersection = workspace.bitSets.acquireElement();
         WindowBitSet operand = workspace.bitSets.acquireElement();
@@ -96,21 +169,25 @@ final class ConjunctionMatcher extends Matcher {
         int count = intersection.drainMatches(windowStart, windowEnd, docIds);
         workspace.bitSets.releaseElement();
         workspace.bitSets.releaseElement();
-        return testClauses(markedCount, docIds, count);
+        return testClauses(markedCount, lead, docIds, count);
     }
 
     @Override
     public int retainMatches(int[] docIds, int count) throws IOException {
         boolean inside = docIds[0] >= start && docIds[count - 1] < end;
         return testClauses(
-                0, docIds, inside ? count : new IntervalMatcher(workspace, start, end).retainMatches(docIds, count));
+                0,
+                this,
+                docIds,
+                inside ? count : new IntervalMatcher(workspace, start, end).retainMatches(docIds, count));
     }
 
-    private int testClauses(int firstClause, int[] docIds, int count) throws IOException {
+    private int testClauses(int firstClause, Matcher skippedClause, int[] docIds, int count) throws IOException {
         int retainedCount = count;
         for (int i = firstClause; i < clauses.length && retainedCount > 0; i++) {
             workspace.maybeCheckDeadline();
-            retainedCount = clauses[i].retainMatches(docIds, retainedCount);
+            retainedCount =
+                    clauses[i].equals(skippedClause) ? retainedCount : clauses[i].retainMatches(docIds, retainedCount);
         }
         return retainedCount;
     }

@@ -159,7 +159,7 @@ final class FunctionPlan extends Plan {
 
     static @Nullable Column findColumn(ValueFunction function, CachedSegment segment) throws IOException {
         String fieldName = function.findFieldName();
-        return fieldName == null ? null : segment.findColumn(fieldName);
+        return fieldName == null ? null : Workspace.getCurrent().findColumn(segment, fieldName);
     }
 
     @Override

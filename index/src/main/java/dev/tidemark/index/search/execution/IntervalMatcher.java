@@ -22,6 +22,11 @@ final class IntervalMatcher extends Matcher {
     }
 
     @Override
+    double estimateSelectivity(int maxDoc) {
+        return 1;
+    }
+
+    @Override
     int getStart() {
         return start;
     }

@@ -1,21 +1,22 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.PostingList;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The matches of a clause in one segment, deleted documents included unless it has a {@code min_score}. A matcher either leads, through {@link
- * #findWindowEnd} and {@link #readMatches}, or tests the batches of another. By default it leads by testing every document. Doc ids ascend within and across calls, and a
+ * The matches of a clause in one segment. A matcher either is a {@link Lead}, or tests the batches of another. A test
+ * accepts deleted documents, unless it has a {@code min_score}. By default it leads by testing every document. Doc ids ascend within and across calls, and a
  * batch has 1 to {@link Workspace#BATCH_SIZE} of them. Not thread-safe.
  */
-public abstract class Matcher {
+public abstract class Matcher implements Lead {
     /** The cost of a matcher that should only test what all others have left. */
     static final long VERIFICATION_COST = 1L << 40;
 
     static final long COLUMN_TEST_COST = VERIFICATION_COST / 2;
+    static final long ROW_TEST_RANK = COLUMN_TEST_COST - 1;
     static final long SCORE_TEST_COST = VERIFICATION_COST + 1;
 
     final Workspace workspace;
@@ -31,23 +32,65 @@ public abstract class Matcher {
         return cost;
     }
 
-    /**
-     * Returns the end of a window from {@code from} that has at most {@code maxCount} matches. It exceeds {@code from},
-     * and may exceed the segment. {@code maxCount} is positive.
-     */
-    public int findWindowEnd(int from, int maxCount) throws IOException {
-        return from + maxCount;
+    /** Orders the matchers that test a batch. */
+    long getTestRank() {
+        return cost;
+    }
+
+    /** Estimates the share of the documents from {@link #getStart} to {@link #getEnd} that match. */
+    double estimateSelectivity(int maxDoc) {
+        return Math.min(1, (double) cost / maxDoc);
     }
 
     /**
-     * Reads the matches from {@code from} to before {@code to}, and returns their number. The window is not empty, lies
-     * in the segment, and is no wider than one from {@link #findWindowEnd} or than {@link Workspace#BATCH_SIZE}.
+     * Chooses how to lead through {@code range} until there are {@code neededMatchCount} matches, and returns the estimated
+     * nanoseconds. It is optional, and precedes the first window. Later windows must lie in {@code range}.
      */
+    public double planLead(DocRange range, long neededMatchCount) {
+        return Math.min(cost, range.segment().getMaxDoc())
+                * estimateReadRatio(range, neededMatchCount)
+                * Costs.CANDIDATE_NANOS;
+    }
+
+    public final double estimateMatchCount(DocRange range) {
+        int maxDoc = range.segment().getMaxDoc();
+        return estimateSelectivity(maxDoc) * estimateReadRatio(range, Long.MAX_VALUE) * maxDoc;
+    }
+
+    /** Estimates the share of the segment that has the first {@code neededMatchCount} matches of {@code range}. */
+    final double estimateReadRatio(DocRange range, long neededMatchCount) {
+        int maxDoc = range.segment().getMaxDoc();
+        int docCount = Math.max(0, Math.min(range.end(), getEnd()) - Math.max(range.start(), getStart()));
+        return Math.min(docCount, Math.max(1, neededMatchCount) / estimateSelectivity(maxDoc)) / maxDoc;
+    }
+
+    /** Returns false if the first window pays for all, so that opening the matcher again repeats that work. */
+    public boolean isStreamed() {
+        return true;
+    }
+
+    /** Returns whether {@link #readMatches} lists only live documents. */
+    boolean omitsDeletedDocuments() {
+        return false;
+    }
+
+    /** As {@link #readMatches}, without deleted documents. */
+    public final int readLiveMatches(CachedSegment segment, int from, int to, int[] docIds) throws IOException {
+        int count = readMatches(from, to, docIds);
+        return omitsDeletedDocuments() ? count : segment.retainLiveDocuments(docIds, count);
+    }
+
+    /** Returns a matcher of the other documents. This matcher must not be used afterwards. */
+    Matcher negateMatcher() {
+        return new CountingMatcher(List.of(this), 0, 0, VERIFICATION_COST - 1);
+    }
+
+    @Override
     public int readMatches(int from, int to, int[] docIds) throws IOException {
         return retainMatches(docIds, new IntervalMatcher(workspace, from, to).readMatches(from, to, docIds));
     }
 
-    /** Returns, by ascending cost, matchers whose intersection from {@link #getStart} to {@link #getEnd} is this one. */
+    /** Returns, by ascending {@link #getTestRank}, matchers whose intersection from {@link #getStart} to {@link #getEnd} is this one. */
     Matcher[] listConjuncts() {
         return new Matcher[] {this};
     }
@@ -125,9 +168,18 @@ public abstract class Matcher {
         return retainedCount;
     }
 
+    /** Returns the last index whose element is at most {@code docId}, or 0. */
+    public static int findFloorIndex(int[] docIds, int count, int docId) {
+        int low = 0;
+        for (int length = count; length > 1; length -= length >> 1) {
+            low += (length >> 1) & ~((docId - docIds[low + (length >> 1)]) >> (Integer.SIZE - 1));
+        }
+        return low;
+    }
+
     /** Returns the first index whose element is at least {@code docId}, or {@code count}, which is positive. */
     static int findCeilingIndex(int[] docIds, int count, int docId) {
-        int index = PostingList.findFloorIndex(docIds, count, docId);
+        int index = findFloorIndex(docIds, count, docId);
         return docIds[index] < docId ? index + 1 : index;
     }
 }

@@ -65,7 +65,7 @@ public final class QueryPlanner {
             case TermQuery term ->
                 scored
                         ? createScoredTerm(term.getTerm(), () -> scoring.boost() * searcher.computeIdf(term.getTerm()))
-                        : new TermPlan(searcher.findTerm(term.getTerm()), null);
+                        : KeywordPlan.wrapPlan(searcher, term, new TermPlan(searcher.findTerm(term.getTerm()), null));
             case BoostQuery boosted ->
                 compileQuery(
                         boosted.getQuery(), new Scoring(checkWeight(boosted.getBoost() * scoring.boost()), scored));
@@ -84,7 +84,7 @@ public final class QueryPlanner {
                         column.getCondition(),
                         column.isIndexed() ? createLucenePlan(query, List.of(), Scoring.NONE) : null,
                         constantScore);
-            case MultiTermQuery terms when isTermSet(terms) -> new TermSetPlan(searcher, terms, constantScore);
+            case MultiTermQuery terms when isTermSet(terms) -> compileTermSet(terms, constantScore);
             case ShardDependentQuery _ -> compileCrossFieldWord(query, scoring);
             case FunctionScoreQuery function -> compileFunctions(function, scoring);
             case SynonymQuery synonyms when hasNoBoosts(synonyms) -> compileSynonyms(synonyms, scoring);
@@ -107,9 +107,13 @@ public final class QueryPlanner {
                 MultiTermQuery terms = unwrapMultiTermQuery(query);
                 yield terms == null
                         ? createLucenePlan(query, List.of(), scoring)
-                        : new TermSetPlan(searcher, terms, constantScore);
+                        : compileTermSet(terms, constantScore);
             }
         };
+    }
+
+    private Plan compileTermSet(MultiTermQuery query, float score) throws IOException {
+        return KeywordPlan.wrapPlan(searcher, query, new TermSetPlan(searcher, query, score));
     }
 
     static boolean isTermSet(MultiTermQuery query) {
@@ -215,8 +219,7 @@ public final class QueryPlanner {
         }
         return required.size() == 1 && addition == null && prohibited.isEmpty()
                 ? required.getFirst()
-                : new BooleanPlan(
-                        required, addition, prohibited.isEmpty() ? null : createDisjunction(prohibited, 1, false));
+                : new BooleanPlan(required, addition, prohibited);
     }
 
     private static Plan createDisjunction(List<Plan> clauses, int minClauseCount, boolean scored) {

@@ -1,11 +1,14 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.ImpactTable;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's reusable arrays, which stay in its processor's cache, and the deadline of its current search.
@@ -26,6 +29,11 @@ public final class Workspace {
     final Pool<double[]> doubles = new Pool<>(() -> new double[BATCH_SIZE]);
     final Pool<WindowBitSet> bitSets = new Pool<>(WindowBitSet::new);
     final ImpactTable impactTable = new ImpactTable();
+
+    final RowBatch rowBatch = new RowBatch();
+
+    /** One bit for each row of a batch. */
+    final long[] matchBits = new long[BATCH_SIZE / Long.SIZE];
 
     /** The number of {@link DisjunctionPlan}s on the stack that open their clauses several times. */
     int repeatedOpeningDepth;
@@ -67,6 +75,12 @@ public final class Workspace {
         }
     }
 
+    /** As {@link CachedSegment#findColumn}, but the result reads the documents that a copy has just listed from that copy. */
+    public @Nullable Column findColumn(CachedSegment segment, String fieldName) throws IOException {
+        Column column = segment.findColumn(fieldName);
+        return column == null || segment.isInMemory() ? column : rowBatch.wrapColumn(segment, fieldName, column);
+    }
+
     /** Calls {@link Column#retainRange} with an array of this workspace. */
     public int retainRange(Column column, int[] docIds, int count, long lowest, long highest) {
         int retainedCount = column.retainRange(docIds, count, lowest, highest, longs.acquireElement());
@@ -102,6 +116,11 @@ public final class Workspace {
 
     void exitClause() {
         openingDepth--;
+    }
+
+    /** Drops the references to the data of the search. */
+    public void finishSearch() {
+        rowBatch.clearDocuments();
     }
 
     /** Also releases what a failed search has left acquired. Either argument throws to end the search. */

@@ -29,7 +29,8 @@ record DistanceColumn(
 
     @Override
     public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
-        Column column = origins.size() == 1 && !descending ? segment.findColumn(fieldName) : null;
+        Column column =
+                origins.size() == 1 && !descending ? Workspace.getCurrent().findColumn(segment, fieldName) : null;
         if (column != null) {
             return new NearestReader(this, column);
         }
@@ -112,10 +113,12 @@ record DistanceColumn(
 
         @Override
         public void readLongs(int[] docIds, int count, long[] values) {
-            // This read only lets the cache misses overlap.
             points.readValues(docIds, count, 0, values);
             for (int i = 0; i < count; i++) {
-                values[i] = readLong(docIds[i]);
+                // 0 is a point, and also stands for a missing one.
+                values[i] = values[i] == 0
+                        ? readLong(docIds[i])
+                        : NumericType.DOUBLE.encodeDouble(sort.computeDistance(sort.origins.getFirst(), values[i]));
             }
         }
     }

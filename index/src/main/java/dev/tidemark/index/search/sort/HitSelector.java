@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.sort;
 
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.PathVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.mapping.NumericType;
 import java.io.IOException;
@@ -96,7 +97,7 @@ public final class HitSelector {
         return Math.max(encodeKey(bounds[0]), encodeKey(bounds[1]));
     }
 
-    /** The previous result must not be used after this call. A segment may be opened once for each part. */
+    /** Once the result has received a match, no earlier result may receive one. A segment may be opened once for each part. */
     public SegmentSelector openSegment(CachedSegment segment, int segmentIndex) {
         return new SegmentSelector(segment, segmentIndex);
     }
@@ -140,6 +141,21 @@ public final class HitSelector {
             filter = keyColumn.descending() ? keyColumn.createFilter(worst, best) : keyColumn.createFilter(best, worst);
         }
         return filter;
+    }
+
+    /** Returns null unless the hits of {@code segment} can be found in the order of a copy of its rows. */
+    public @Nullable KeyBands findKeyBands(CachedSegment segment) {
+        PathVersion paths = segment.findPaths();
+        if (!keyed || paths == null || !(keyColumn instanceof SortColumn.Numeric key)) {
+            return null;
+        }
+        Column column = paths.findColumn(key.field().getName());
+        return column == null
+                        || column.isMonotonic()
+                        || (!column.isDense() && encodeKey(key.missingValue()) >= getBestKey(column, segment))
+                ? null
+                : new KeyBands(
+                        key, segment, column, paths.findOrderedCopy(key.field().getName()), afterKey, () -> threshold);
     }
 
     /** The encoding is its own inverse. */

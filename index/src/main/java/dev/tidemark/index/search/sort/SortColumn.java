@@ -202,7 +202,7 @@ public sealed interface SortColumn
     record Numeric(NumericMapping field, boolean descending, Mode mode, long missingValue) implements SortColumn {
         @Override
         public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
-            Column column = segment.findColumn(field.getName());
+            Column column = Workspace.getCurrent().findColumn(segment, field.getName());
             if (column != null) {
                 return new ColumnReader(column, missingValue);
             }

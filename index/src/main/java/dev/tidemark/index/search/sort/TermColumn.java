@@ -5,6 +5,7 @@ import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
+import java.io.Reader;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.search.Query;
@@ -72,7 +73,7 @@ record TermColumn(String fieldName, boolean indexed, boolean descending, boolean
         if (!(reader instanceof OrdinalReader ordinalReader) || missingOrder <= 0) {
             return count;
         }
-        Column ordinals = segment.findColumn(fieldName);
+        Column ordinals = Workspace.getCurrent().findColumn(segment, fieldName);
         if (ordinals == null) {
             return count;
         }

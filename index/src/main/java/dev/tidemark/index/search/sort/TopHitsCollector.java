@@ -77,6 +77,15 @@ public final class TopHitsCollector {
         return hitCount > hitCountLimit;
     }
 
+    /** Returns how many more matches complete the count. */
+    public long getUncountedCount() {
+        return Math.max(0, Math.min(hitCountLimit, Long.MAX_VALUE - 1) - hitCount + 1);
+    }
+
+    public int getCapacity() {
+        return capacity;
+    }
+
     public boolean completesCount(long addedCount) {
         return hitCount + addedCount > hitCountLimit;
     }

@@ -1,0 +1,78 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.rows.PackedField;
+import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * A test of one word of a packed row: whether a field's code is in any of some ranges, or if {@code negated}, in none.
+ *
+ * @param codeRanges pairs of an inclusive lowest and highest code; a range wraps around if its lowest code is the higher one
+ */
+record RowCondition(PackedField field, long[] codeRanges, boolean negated) {
+    /** Each range takes one pass over a batch. */
+    static final int MAX_RANGE_COUNT = 16;
+
+    static final RowCondition LIVE = createRange(PackedField.LIVENESS, 1, 1);
+
+    private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+
+    static RowCondition createRange(PackedField field, long lowestCode, long highestCode) {
+        return new RowCondition(field, new long[] {lowestCode, highestCode}, false);
+    }
+
+    /** {@code codes} ascend. */
+    static RowCondition createSet(PackedField field, long[] codes) {
+        long[] ranges = new long[2 * codes.length];
+        int length = 0;
+        for (long code : codes) {
+            if (length == 0 || code != ranges[length - 1] + 1) {
+                ranges[length] = code;
+                length += 2;
+            }
+            ranges[length - 1] = code;
+        }
+        return new RowCondition(field, Arrays.copyOf(ranges, length), false);
+    }
+
+    RowCondition negateCondition() {
+        return new RowCondition(field, codeRanges, !negated);
+    }
+
+    /**
+     * Clears the bit in {@code matchBits} of each of the first {@code count} {@code words} that fails. It reads {@code words} up to
+     * the next multiple of 64.
+     */
+    void clearMismatches(long[] words, int count, long[] matchBits) {
+        int shift = field.shift();
+        long mask = field.getMaxCode() << shift;
+        long inversion = negated ? -1 : 0;
+        for (int start = 0; start < count; start += Long.SIZE) {
+            long bits = 0;
+            for (int i = 0; i < codeRanges.length; i += 2) {
+                bits |= testWords(
+                        words,
+                        start,
+                        mask,
+                        codeRanges[i] << shift,
+                        ((codeRanges[i + 1] - codeRanges[i]) << shift) & mask);
+            }
+            matchBits[start / Long.SIZE] &= bits ^ inversion;
+        }
+    }
+
+    private static long testWords(long[] words, int start, long mask, long lowest, long width) {
+        long bits = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += SPECIES.length()) {
+            bits |= LongVector.fromArray(SPECIES, words, start + lane)
+                            .sub(lowest)
+                            .and(mask)
+                            .compare(VectorOperators.ULE, width)
+                            .toLong()
+                    << lane;
+        }
+        return bits;
+    }
+}

@@ -1,0 +1,280 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.paths.PathKey;
+import dev.tidemark.index.rows.PackedField;
+import dev.tidemark.index.rows.RowTable;
+import dev.tidemark.index.rows.SlotTable;
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conjunction of clauses on packed fields. It tests a batch by reading each row once, and leads through the cheapest
+ * {@link RowSource} of any clause.
+ */
+final class RowMatcher extends Matcher {
+    private static final RowSource TABLE = new RowSource.Table();
+
+    /** Reading fewer matches costs less than opening a matcher again. */
+    private static final int MIN_COUNTED_MATCH_COUNT = 512;
+
+    private final CachedSegment segment;
+    private final RowTable.Version rows;
+
+    /** By ascending selectivity. */
+    private final List<RowClause> clauses;
+
+    /** The result of {@link #chooseSource}. */
+    private record Choice(RowSource source, DocRange range) {}
+
+    private @Nullable Choice choice;
+    private @Nullable Lead lead;
+    private @Nullable RowFilter batchFilter;
+
+    RowMatcher(Workspace workspace, CachedSegment segment, RowTable.Version rows, List<RowClause> clauses) {
+        super(workspace, estimateCost(rows, clauses));
+        this.segment = segment;
+        this.rows = rows;
+        this.clauses = clauses;
+    }
+
+    private static long estimateCost(RowTable.Version rows, List<RowClause> clauses) {
+        double nanos = estimateNanos(TABLE, rows, clauses, 1);
+        for (RowClause clause : clauses) {
+            for (RowSource source : clause.sources()) {
+                nanos = source instanceof RowSource.AbsentCopy
+                        ? nanos
+                        : Math.min(nanos, estimateNanos(source, rows, clauses, 1));
+            }
+        }
+        return 1 + (long) Math.max(rows.rowCount() * multiplySelectivities(clauses), nanos / Costs.CANDIDATE_NANOS);
+    }
+
+    private static double multiplySelectivities(List<RowClause> clauses) {
+        double product = 1;
+        for (RowClause clause : clauses) {
+            product *= clause.selectivity();
+        }
+        return product;
+    }
+
+    /** Estimates the time to list the matches among a share {@code readRatio} of the doc ids. */
+    private static double estimateNanos(
+            RowSource source, RowTable.Version rows, List<RowClause> clauses, double readRatio) {
+        return switch (source) {
+            case RowSource.Table _ -> rows.rowCount() * readRatio * Costs.ROW_SCAN_NANOS;
+            case RowSource.Index index ->
+                index.streamed()
+                        ? index.rowCount() * readRatio * Costs.CANDIDATE_NANOS
+                        : Costs.POINTS_OPENING_NANOS + index.rowCount() * (Costs.SORT_NANOS + Costs.CANDIDATE_NANOS);
+            case RowSource.Copy copy ->
+                estimateCopyNanos(
+                        copy.rowCount(), copy.streamed(), rows.rowCount() * multiplySelectivities(clauses), readRatio);
+            case RowSource.AbsentCopy copy ->
+                estimateCopyNanos(
+                        copy.rowCount(), copy.streamed(), rows.rowCount() * multiplySelectivities(clauses), readRatio);
+        };
+    }
+
+    /** It assumes that the copy has every tested column: one that it lacks is credited, and then added. */
+    private static double estimateCopyNanos(long rowCount, boolean streamed, double matchCount, double readRatio) {
+        double scanNanos = rowCount * Costs.ROW_SCAN_NANOS;
+        return Costs.COPY_OPENING_NANOS
+                + (streamed ? scanNanos * readRatio : scanNanos + matchCount * Costs.SORT_NANOS);
+    }
+
+    RowMatcher addClauses(RowMatcher other) {
+        List<RowClause> merged = new ArrayList<>(clauses);
+        merged.addAll(other.clauses);
+        merged.sort(Comparator.comparingDouble(RowClause::selectivity));
+        return new RowMatcher(workspace, segment, rows, merged);
+    }
+
+    @Override
+    Matcher negateMatcher() {
+        RowClause clause = clauses.getFirst();
+        if (clauses.size() > 1 || clause.conditions().size() > 1) {
+            return super.negateMatcher();
+        }
+        RowCondition negation = clause.conditions().getFirst().negateCondition();
+        return new RowMatcher(
+                workspace,
+                segment,
+                rows,
+                List.of(new RowClause(clause.fieldName(), List.of(negation), 1 - clause.selectivity(), List.of())));
+    }
+
+    @Override
+    long getTestRank() {
+        return ROW_TEST_RANK;
+    }
+
+    @Override
+    double estimateSelectivity(int maxDoc) {
+        return multiplySelectivities(clauses);
+    }
+
+    @Override
+    public double planLead(DocRange range, long neededMatchCount) {
+        return chooseSource(range, estimateReadRatio(range, neededMatchCount), Double.POSITIVE_INFINITY);
+    }
+
+    /**
+     * Chooses how to list the matches among a share {@code readRatio} of the doc ids, and returns the estimated time. It credits the
+     * copy that is, or would be, the cheapest source, unless another lead takes only {@code rivalNanos}.
+     */
+    double chooseSource(DocRange range, double readRatio, double rivalNanos) {
+        RowSource best = TABLE;
+        double bestNanos = estimateNanos(TABLE, rows, clauses, readRatio);
+        double secondNanos = rivalNanos;
+        PathKey absentPath = null;
+        double absentNanos = rivalNanos;
+        for (RowClause clause : clauses) {
+            for (RowSource source : clause.sources()) {
+                double nanos = estimateNanos(source, rows, clauses, readRatio);
+                if (source instanceof RowSource.AbsentCopy copy) {
+                    absentPath = nanos < absentNanos ? copy.path() : absentPath;
+                    absentNanos = Math.min(absentNanos, nanos);
+                } else {
+                    secondNanos = Math.min(secondNanos, Math.max(bestNanos, nanos));
+                    best = nanos < bestNanos ? source : best;
+                    bestNanos = Math.min(bestNanos, nanos);
+                }
+            }
+        }
+        if (absentPath != null && absentNanos < bestNanos) {
+            segment.addCredit(absentPath, (long) (Math.min(bestNanos, rivalNanos) - absentNanos));
+        }
+        if (best instanceof RowSource.Copy copy && bestNanos < secondNanos) {
+            segment.addCredit(copy.path(), (long) (secondNanos - bestNanos));
+            creditColumns(copy, copy.streamed() ? readRatio : 1);
+        }
+        choice = new Choice(best, range);
+        return bestNanos;
+    }
+
+    private void creditColumns(RowSource.Copy copy, double readRatio) {
+        String keyFieldName = copy.path().fieldName();
+        for (RowClause clause : clauses) {
+            if (!clause.fieldName().equals(keyFieldName)) {
+                segment.addCredit(new PathKey(PathKey.Kind.COPY_COLUMN, clause.fieldName(), keyFieldName), (long)
+                        (copy.rowCount() * readRatio * Costs.ROW_READ_NANOS));
+            }
+        }
+    }
+
+    private Choice getChoice() {
+        if (choice == null) {
+            planLead(DocRange.ofSegment(segment), Long.MAX_VALUE);
+        }
+        return Objects.requireNonNull(choice);
+    }
+
+    @Override
+    public boolean isStreamed() {
+        return switch (getChoice().source()) {
+            case RowSource.Index index -> index.streamed();
+            case RowSource.Copy copy -> copy.streamed();
+            case RowSource.Table _, RowSource.AbsentCopy _ -> true;
+        };
+    }
+
+    @Override
+    boolean omitsDeletedDocuments() {
+        return true;
+    }
+
+    @Override
+    public int findWindowEnd(int from, int maxCount) throws IOException {
+        return getLead().findWindowEnd(from, maxCount);
+    }
+
+    @Override
+    public int readMatches(int from, int to, int[] docIds) throws IOException {
+        return getLead().readMatches(from, to, docIds);
+    }
+
+    @Override
+    public int countLiveMatches(DocRange range, long limit) throws IOException {
+        if ((range.end() - range.start()) * multiplySelectivities(clauses) < MIN_COUNTED_MATCH_COUNT) {
+            return -1;
+        }
+        planLead(range, limit);
+        return isStreamed() && !(getChoice().source() instanceof RowSource.Index)
+                ? getLead().countLiveMatches(range, limit)
+                : -1;
+    }
+
+    private Lead getLead() throws IOException {
+        if (lead == null) {
+            RowSource source = getChoice().source();
+            lead = switch (source) {
+                case RowSource.Copy copy
+                when copy.streamed() -> new GroupScan(workspace, rows, copy, createFilter(copy.slots(), source, true));
+                case RowSource.Copy copy ->
+                    new SortedSlices(
+                            workspace,
+                            rows,
+                            copy,
+                            createFilter(copy.slots(), TABLE, true),
+                            getChoice().range());
+                case RowSource.Index index -> openIndex(index);
+                case RowSource.Table _, RowSource.AbsentCopy _ -> new TableScan(createFilter(null, TABLE, true));
+            };
+        }
+        return lead;
+    }
+
+    private Lead openIndex(RowSource.Index index) throws IOException {
+        Matcher candidates = Objects.requireNonNullElse(index.opener().get(), new IntervalMatcher(workspace, 0, 0));
+        RowFilter filter = createFilter(null, index, false);
+        return new Lead() {
+            @Override
+            public int findWindowEnd(int from, int maxCount) throws IOException {
+                return candidates.findWindowEnd(from, maxCount);
+            }
+
+            @Override
+            public int readMatches(int from, int to, int[] docIds) throws IOException {
+                return filter.retainDocuments(
+                        docIds, segment.retainLiveDocuments(docIds, candidates.readMatches(from, to, docIds)));
+            }
+        };
+    }
+
+    /** The filter omits the clause of {@code exactSource}, which lists only matches of that clause. */
+    private RowFilter createFilter(SlotTable.@Nullable Version copy, RowSource exactSource, boolean liveOnly) {
+        RowFilter filter = new RowFilter(workspace, rows, copy);
+        for (RowClause clause : clauses) {
+            if (!clause.sources().contains(exactSource)) {
+                clause.conditions().forEach(filter::addCondition);
+            }
+        }
+        if (liveOnly) {
+            filter.addCondition(RowCondition.LIVE);
+        }
+        return filter;
+    }
+
+    /** Makes {@link #retainMatches} drop deleted documents if it reads their liveness bits anyway; returns whether it does. */
+    boolean tryOmitDeletedDocuments() {
+        boolean readsLiveness = false;
+        for (RowClause clause : clauses) {
+            readsLiveness |= clause.conditions().getFirst().field().columnIndex() == PackedField.LIVENESS.columnIndex();
+        }
+        batchFilter = createFilter(null, TABLE, readsLiveness);
+        return readsLiveness;
+    }
+
+    @Override
+    public int retainMatches(int[] docIds, int count) {
+        if (batchFilter == null) {
+            batchFilter = createFilter(null, TABLE, false);
+        }
+        return batchFilter.retainDocuments(docIds, count);
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.paths.PathKey;
+import dev.tidemark.index.rows.SlotTable;
+import java.util.function.Supplier;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A way to list a superset of the rows that match a {@link RowClause}. */
+sealed interface RowSource {
+    /** All rows, by doc id. */
+    record Table() implements RowSource {}
+
+    /**
+     * Postings or Lucene's points, whose rows are read from the table.
+     *
+     * @param streamed whether a part of the doc ids costs only its share
+     */
+    record Index(long rowCount, boolean streamed, IOSupplier<@Nullable Matcher> opener) implements RowSource {}
+
+    /**
+     * Slices of a copy of the rows.
+     *
+     * @param streamed whether the doc ids ascend within each slice
+     * @param slices supplies pairs of a start and an end slot
+     */
+    record Copy(PathKey path, long rowCount, boolean streamed, SlotTable.Version slots, Supplier<int[]> slices)
+            implements RowSource {}
+
+    /** A {@link Copy} that has not been built, and only receives credit. */
+    record AbsentCopy(PathKey path, long rowCount, boolean streamed) implements RowSource {}
+
+    static Copy createCopy(PathKey path, boolean streamed, SlotTable.Version slots, int[] slices) {
+        long rowCount = 0;
+        for (int i = 0; i < slices.length; i += 2) {
+            rowCount += slices[i + 1] - slices[i];
+        }
+        return new Copy(path, rowCount, streamed, slots, () -> slices);
+    }
+}
