@@ -70,9 +70,21 @@ public final class BlockChecksums {
         }
     }
 
+    /** Precedes a read of the range that the caller verifies itself. */
+    void loadRange(long offset, long length) {
+        if (PageLoader.isActive()) {
+            int endBlock = getEndBlock(offset + length);
+            pageLoader.loadBlocks(Math.clamp(offset >> BLOCK_SHIFT, 0, endBlock), endBlock, epoch.get());
+        }
+    }
+
+    private int getEndBlock(long endOffset) {
+        return Math.clamp(Math.ceilDiv(endOffset, BLOCK_BYTES), 0, checksums.length);
+    }
+
     private void verifyBlocks(long offset, long length) throws IOException {
         int currentEpoch = epoch.get();
-        int endBlock = Math.clamp(Math.ceilDiv(offset + length, BLOCK_BYTES), 0, checksums.length);
+        int endBlock = getEndBlock(offset + length);
         int startBlock = Math.clamp(offset >> BLOCK_SHIFT, 0, endBlock);
         pageLoader.loadBlocks(startBlock, endBlock, currentEpoch);
         if (UNVERIFIED.isBound()) {

@@ -22,10 +22,13 @@ final class FileNamingDirectory extends MMapDirectory {
      */
     static final long SYNC_INTERVAL_BYTES = 16 << 20;
 
+    /** Postings are read from one mapping of their whole file. */
+    private static final long MAX_MAPPING_BYTES = 1L << 42;
+
     private static final int BUFFER_BYTES = 64 << 10;
 
     FileNamingDirectory(Path path) throws IOException {
-        super(path, NoLockFactory.INSTANCE);
+        super(path, NoLockFactory.INSTANCE, MAX_MAPPING_BYTES);
     }
 
     /** Lucene's implementation ignores a failure, after which a commit would count as durable. */

@@ -1,9 +1,11 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.postings.MappedPostingsFormat;
 import dev.tidemark.index.search.cache.FieldLengthFile;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.codecs.DocValuesFormat;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.codecs.FieldsProducer;
@@ -11,6 +13,9 @@ import org.apache.lucene.codecs.NormsProducer;
 import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.lucene104.Lucene104Codec;
 import org.apache.lucene.codecs.lucene104.Lucene104PostingsFormat;
+import org.apache.lucene.codecs.perfield.PerFieldPostingsFormat;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.Fields;
 import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentReadState;
@@ -18,35 +23,38 @@ import org.apache.lucene.index.SegmentWriteState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lucene's default codec, with a cheaper merge of the postings of sorted segments. It writes the same bytes under the
- * same names, so reading needs only Lucene, and adds a {@link FieldLengthFile}. See journal/write-cost.md.
+ * Lucene's default codec, with {@link MappedPostingsFormat}, a {@link FieldLengthFile}, and a cheaper merge of the
+ * postings of sorted segments. Each field names its formats, so reading does not need this class. See
+ * journal/write-cost.md.
  */
 final class MergeCodec extends Lucene104Codec {
     /** A merge takes 5 bytes of heap per document. A larger one is left to Lucene, which takes about 1. */
-    private static final long MAX_MERGED_DOC_COUNT = 8_000_000;
+    private static final long MAX_MERGED_DOC_COUNT = 12_000_000;
 
-    private static final PostingsFormat DEFAULT_FORMAT = new Lucene104PostingsFormat();
-    private static final PostingsFormat MERGING_FORMAT = new PostingsFormat(DEFAULT_FORMAT.getName()) {
-        @Override
-        public FieldsConsumer fieldsConsumer(SegmentWriteState state) throws IOException {
-            return new MergingConsumer(DEFAULT_FORMAT.fieldsConsumer(state), state);
-        }
+    private static final PostingsFormat OLD_FORMAT = new MergingFormat(new Lucene104PostingsFormat(), true);
+    private static final PostingsFormat MAPPED_FORMAT = new MergingFormat(new MappedPostingsFormat(), true);
 
-        @Override
-        public FieldsProducer fieldsProducer(SegmentReadState state) throws IOException {
-            return DEFAULT_FORMAT.fieldsProducer(state);
-        }
-    };
+    /** Lucene's format stores unique terms in far fewer bytes. */
+    private static final PostingsFormat ID_FORMAT = new MergingFormat(new Lucene104PostingsFormat(), false);
 
+    private final BooleanSupplier writesNewFormats;
     private final @Nullable DocValuesFormat sourceFormat;
 
-    MergeCodec() {
-        this(null);
+    /** {@code sourceFormat}, if not null, replaces Lucene's format for the sources. */
+    MergeCodec(BooleanSupplier writesNewFormats, @Nullable DocValuesFormat sourceFormat) {
+        this.writesNewFormats = writesNewFormats;
+        this.sourceFormat = sourceFormat;
     }
 
-    /** {@code sourceFormat}, if not null, replaces Lucene's format for the sources. */
-    MergeCodec(@Nullable DocValuesFormat sourceFormat) {
-        this.sourceFormat = sourceFormat;
+    /** Returns whether a merge under the current cluster version would make the segment's text searches faster. */
+    static boolean hasOldPostings(FieldInfos fields) {
+        for (FieldInfo field : fields) {
+            if (!field.name.equals(StoredDocuments.ID_FIELD)
+                    && OLD_FORMAT.getName().equals(field.getAttribute(PerFieldPostingsFormat.PER_FIELD_FORMAT_KEY))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
@@ -58,14 +66,40 @@ final class MergeCodec extends Lucene104Codec {
 
     @Override
     public PostingsFormat getPostingsFormatForField(String field) {
-        return MERGING_FORMAT;
+        if (!writesNewFormats.getAsBoolean()) {
+            return OLD_FORMAT;
+        }
+        return field.equals(StoredDocuments.ID_FIELD) ? ID_FORMAT : MAPPED_FORMAT;
+    }
+
+    private static final class MergingFormat extends PostingsFormat {
+        private final PostingsFormat delegate;
+        private final boolean writesLengths;
+
+        MergingFormat(PostingsFormat delegate, boolean writesLengths) {
+            super(delegate.getName());
+            this.delegate = delegate;
+            this.writesLengths = writesLengths;
+        }
+
+        @Override
+        public FieldsConsumer fieldsConsumer(SegmentWriteState state) throws IOException {
+            return new MergingConsumer(delegate.fieldsConsumer(state), state, writesLengths);
+        }
+
+        @Override
+        public FieldsProducer fieldsProducer(SegmentReadState state) throws IOException {
+            return delegate.fieldsProducer(state);
+        }
     }
 
     private static final class MergingConsumer extends FieldsConsumer {
         private final FieldsConsumer delegate;
         private final SegmentWriteState writeState;
+        private final boolean writesLengths;
 
-        MergingConsumer(FieldsConsumer delegate, SegmentWriteState writeState) {
+        MergingConsumer(FieldsConsumer delegate, SegmentWriteState writeState, boolean writesLengths) {
+            this.writesLengths = writesLengths;
             this.writeState = writeState;
             this.delegate = delegate;
         }
@@ -77,6 +111,11 @@ final class MergeCodec extends Lucene104Codec {
 
         private void writeFields(Fields fields, NormsProducer norms, LengthCountingFields.KnownLengths knownLengths)
                 throws IOException {
+            // If the cluster version rises between two fields, the second format's lengths are counted on first use.
+            if (!writesLengths || FieldLengthFile.hasFile(writeState)) {
+                delegate.write(fields, norms);
+                return;
+            }
             try (FieldLengthFile file = FieldLengthFile.createFile(writeState)) {
                 LengthCountingFields countingFields = new LengthCountingFields(fields, writeState, file, knownLengths);
                 delegate.write(countingFields, norms);
@@ -93,8 +132,9 @@ final class MergeCodec extends Lucene104Codec {
                 super.merge(state, norms);
                 return;
             }
+            // Each format is given the inputs of all formats, so one check is enough.
             for (FieldsProducer input : state.fieldsProducers) {
-                if (input != null) {
+                if (input != null && writesLengths) {
                     input.checkIntegrity();
                 }
             }

@@ -58,7 +58,7 @@ public final class PageLoader {
      * them.
      */
     boolean loadBlocks(int startBlock, int endBlock, int epoch) {
-        if (idleSampleCount == IDLE_SAMPLE_COUNT) {
+        if (!isActive()) {
             return false;
         }
         short period = (short) ((epoch >>> PERIOD_SHIFT) + RECENT_PERIOD_COUNT);
@@ -82,6 +82,11 @@ public final class PageLoader {
             // The read that follows reports a closed or unreadable file.
         }
         return true;
+    }
+
+    /** Returns whether the process has recently read from a disk. */
+    static boolean isActive() {
+        return idleSampleCount < IDLE_SAMPLE_COUNT;
     }
 
     private boolean isRecent(int block, short period) {

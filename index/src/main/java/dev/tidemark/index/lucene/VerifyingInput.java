@@ -1,6 +1,8 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.postings.MappedFile;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
@@ -10,7 +12,7 @@ import org.apache.lucene.store.RandomAccessInput;
  * A memory-mapped file, or a slice of one, that verifies each range before it is read. The inherited read methods all
  * call the ones defined here. Reads at an absolute position are thread-safe.
  */
-final class VerifyingInput extends IndexInput implements RandomAccessInput {
+final class VerifyingInput extends IndexInput implements RandomAccessInput, MappedFile.Provider {
     private static final int MAX_VINT_BYTES = 5;
     private static final int MAX_VLONG_BYTES = 9;
 
@@ -26,6 +28,11 @@ final class VerifyingInput extends IndexInput implements RandomAccessInput {
         randomAccessInput = (RandomAccessInput) input;
         this.checksums = checksums;
         this.fileOffset = fileOffset;
+    }
+
+    @Override
+    public MappedFile mapFile() throws IOException {
+        return new VerifiedFile(MappedFile.fromInput(input).getMemory(), checksums, fileOffset);
     }
 
     @Override
@@ -157,5 +164,22 @@ final class VerifyingInput extends IndexInput implements RandomAccessInput {
     private RandomAccessInput verifyBytesAt(long position, long length) throws IOException {
         checksums.verifyRange(fileOffset + position, length);
         return randomAccessInput;
+    }
+
+    private record VerifiedFile(MemorySegment memory, BlockChecksums checksums, long fileOffset) implements MappedFile {
+        @Override
+        public MemorySegment getMemory() {
+            return memory;
+        }
+
+        @Override
+        public void verifyRange(long offset, long length) throws IOException {
+            checksums.verifyRange(fileOffset + offset, length);
+        }
+
+        @Override
+        public void loadRange(long offset, long length) {
+            checksums.loadRange(fileOffset + offset, length);
+        }
     }
 }

@@ -42,7 +42,7 @@ class CompressedSourceFormatTest {
     /** Merges compressed and uncompressed segments, and returns the file of the sources. */
     private Path writeIndex(Directory directory, int firstSourceWordCount) throws IOException {
         IndexWriterConfig config = new IndexWriterConfig()
-                .setCodec(new MergeCodec(new CompressedSourceFormat(1000)))
+                .setCodec(new MergeCodec(() -> true, new CompressedSourceFormat(1000)))
                 .setIndexSort(new Sort(new SortField(StoredDocuments.CONTENT_SEQ_NO_FIELD, SortField.Type.LONG, true)))
                 .setMaxBufferedDocs(1400);
         try (IndexWriter writer = new IndexWriter(directory, config)) {

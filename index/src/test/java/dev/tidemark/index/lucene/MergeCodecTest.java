@@ -9,13 +9,19 @@ import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
@@ -30,11 +36,13 @@ import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.packed.PackedInts;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,13 +51,16 @@ class MergeCodecTest {
     private final Schema schema = Schema.of(RandomDocuments.LAYOUT);
     private MergeScheduler scheduler = new SerialMergeScheduler();
 
+    @TempDir
+    private Path path;
+
     @ParameterizedTest
     @CsvSource({"1, 300, 3", "2, 1, 1000", "12, 20, 2", "4, 1200, 5"})
     void mergeWritesTheSameBytesAsLucene(int segmentCount, int segmentDocCount, int deletionInterval)
             throws IOException {
         Map<String, String> expected =
                 mergeSegments(Codec.getDefault(), segmentCount, segmentDocCount, deletionInterval);
-        assertThat(mergeSegments(new MergeCodec(), segmentCount, segmentDocCount, deletionInterval))
+        assertThat(mergeSegments(new MergeCodec(() -> false, null), segmentCount, segmentDocCount, deletionInterval))
                 .containsKeys("doc", "pos", "tim")
                 .isEqualTo(expected);
     }
@@ -64,8 +75,27 @@ class MergeCodecTest {
                 MergeScope.runMerge(merge, () -> super.doMerge(source, merge));
             }
         };
-        assertThat(mergeSegments(new MergeCodec(), segmentCount, segmentDocCount, deletionInterval))
-                .containsKey("doc");
+        assertThat(mergeSegments(new MergeCodec(() -> true, null), segmentCount, segmentDocCount, deletionInterval))
+                .containsKeys("doc", "mpl");
+    }
+
+    @Test
+    void writesASegmentWhileTheClusterVersionRises() throws IOException {
+        AtomicInteger fieldCount = new AtomicInteger();
+        IndexWriterConfig config =
+                new IndexWriterConfig().setCodec(new MergeCodec(() -> fieldCount.incrementAndGet() > 1, null));
+        try (IndexWriter writer = new IndexWriter(new MMapDirectory(path), config)) {
+            for (int segmentCount = 0; segmentCount < 2; segmentCount++) {
+                writer.addDocument(List.of(
+                        new TextField("first", "a", Field.Store.NO), new TextField("second", "b", Field.Store.NO)));
+                writer.flush();
+            }
+            try (DirectoryReader reader = DirectoryReader.open(writer)) {
+                assertThat(reader.leaves())
+                        .map(leaf -> MergeCodec.hasOldPostings(leaf.reader().getFieldInfos()))
+                        .containsExactly(true, false);
+            }
+        }
     }
 
     /** With a {@link MergeCodec}, it also compares the stored lengths with the postings. */
@@ -77,7 +107,7 @@ class MergeCodecTest {
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(NoMergePolicy.INSTANCE)
                 .setMergeScheduler(scheduler);
-        Directory directory = new ByteBuffersDirectory();
+        Directory directory = new MMapDirectory(Files.createTempDirectory(path, "index"));
         try (IndexWriter writer = new IndexWriter(directory, config)) {
             for (int seqNo = 1; seqNo <= segmentCount * segmentDocCount; seqNo++) {
                 DocumentRecord.Put put =
@@ -135,7 +165,7 @@ class MergeCodecTest {
             try (IndexInput input = directory.openInput(name, IOContext.READONCE)) {
                 byte[] bytes = new byte[(int) input.length() - CodecUtil.footerLength()];
                 input.readBytes(bytes, 0, bytes.length);
-                if (name.contains(segment.getCodec().getName())) {
+                if (name.contains(segment.getCodec().getName()) || name.endsWith(".mpl")) {
                     files.put(
                             name.substring(name.indexOf('.') + 1),
                             HexFormat.of()

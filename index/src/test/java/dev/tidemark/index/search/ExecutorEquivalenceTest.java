@@ -78,7 +78,7 @@ class ExecutorEquivalenceTest {
             nanoTime += Duration.ofSeconds(20).toNanos();
         }
         assertThat(roundedScoreCount).isLessThan(scoreCount / 1000);
-        assertThat(smallCache.getUsedNativeBytes()).isPositive().isLessThan(largeCache.getUsedNativeBytes());
+        assertThat(smallCache.getUsedHeapBytes()).isPositive().isLessThan(largeCache.getUsedHeapBytes());
         ticks.forEach(views -> views.forEach(ShardView::close));
         shards.closeWriters();
         for (SegmentCache cache : List.of(smallCache, largeCache)) {

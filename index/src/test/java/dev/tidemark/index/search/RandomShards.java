@@ -9,6 +9,7 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.memory.MemorySegment;
+import dev.tidemark.index.postings.MixedPostingsCodec;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.SegmentCache;
@@ -21,6 +22,8 @@ import dev.tidemark.protocol.shard.ShardSearchResponse;
 import dev.tidemark.query.SearchLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -30,7 +33,7 @@ import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.IOUtils;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -51,6 +54,7 @@ final class RandomShards implements AutoCloseable {
     private final ThreadEventLoop loop = new ThreadEventLoop("random-shards");
     private final List<IndexWriter> writers = new ArrayList<>();
     private final MemorySegment memory = new MemorySegment(Schema.of(LAYOUT).getAnalyzer());
+    private final Path directory = Files.createTempDirectory("random-shards");
     private int seqNo;
 
     private record View(ShardId getShard, Layout getLayout, IndexSearcher getSearcher) implements ShardView {
@@ -69,10 +73,12 @@ final class RandomShards implements AutoCloseable {
         values = new RandomSearches(random);
         Schema schema = Schema.of(LAYOUT);
         for (int shard = 0; shard < 2; shard++) {
-            IndexWriterConfig config =
-                    new IndexWriterConfig(schema.getAnalyzer()).setMergeScheduler(new SerialMergeScheduler());
+            IndexWriterConfig config = new IndexWriterConfig(schema.getAnalyzer())
+                    .setMergeScheduler(new SerialMergeScheduler())
+                    .setCodec(new MixedPostingsCodec());
             writers.add(new IndexWriter(
-                    new ByteBuffersDirectory(), shard == 0 ? config.setIndexSort(schema.getIndexSort()) : config));
+                    new MMapDirectory(directory.resolve("shard-" + shard)),
+                    shard == 0 ? config.setIndexSort(schema.getIndexSort()) : config));
         }
     }
 
@@ -185,5 +191,6 @@ final class RandomShards implements AutoCloseable {
     public void close() throws IOException {
         closeWriters();
         loop.close();
+        IOUtils.rm(directory);
     }
 }

@@ -1,13 +1,9 @@
 package dev.tidemark.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import dev.tidemark.index.search.cache.CachedPostings;
 import dev.tidemark.index.search.cache.CachedShard;
-import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.SegmentCache;
-import dev.tidemark.index.search.cache.TermKey;
 import dev.tidemark.index.view.ShardView;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,7 +12,6 @@ import java.util.List;
 import java.util.Random;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,34 +27,12 @@ class SegmentCacheTest {
     }
 
     @Test
-    void keepsADroppedCopyReadableUntilEarlierSearchesEnd() throws IOException {
-        shards.applyWrites(500);
-        SegmentCache cache = createCache(1 << 30);
-        ShardView view = shards.openMergedView();
-        CopyLeases.Lease earlierLease = cache.openLease();
-        CachedPostings postings = new CachedShard(cache, 1, view.getSearcher(), _ -> false, _ -> {})
-                .getSegments()
-                .getFirst()
-                .findPostings("title");
-        view.close();
-        shards.closeWriters();
-        assertThat(countUsedBytes(cache)).isZero();
-
-        TermKey key = new TermKey(new BytesRef("w0"));
-        try (CopyLeases.Lease _ = cache.openLease()) {
-            assertThat(postings.findTerm(key)).isNotNull();
-            earlierLease.close();
-            assertThatIllegalStateException().isThrownBy(() -> postings.findTerm(key));
-        }
-    }
-
-    @Test
     void warmsAnotherGenerationWithTheFrequentlySearchedFieldsOnly() throws IOException {
         shards.applyWrites(3000);
         List<ShardView> views = shards.openViews();
         SegmentCache cache = createCache(1 << 30);
         repeatSearch(views.getFirst(), cache);
-        shards.executeSearch("{'query': {'term': {'brand': 'b1'}}}", views.subList(0, 1), cache);
+        shards.executeSearch("{'sort': ['brand']}", views.subList(0, 1), cache);
 
         long servingBytes = countUsedBytes(cache);
         cache.warmSegments(2, listLeaves(views.get(1)));
@@ -70,7 +43,7 @@ class SegmentCacheTest {
 
         repeatSearch(views.getLast(), cache);
         assertThat(countUsedBytes(cache)).as("after the same searches").isEqualTo(warmedBytes);
-        shards.executeSearch("{'query': {'term': {'brand': 'b1'}}}", List.of(views.getLast()), cache);
+        shards.executeSearch("{'sort': ['brand']}", List.of(views.getLast()), cache);
         assertThat(countUsedBytes(cache)).as("after a rare search").isGreaterThan(warmedBytes);
 
         nanoTime += Duration.ofMinutes(1).toNanos();
@@ -94,20 +67,20 @@ class SegmentCacheTest {
         }
         SegmentCache unlimited = createCache(1 << 30);
         repeatSearch(views.getFirst(), unlimited);
-        long maxBytes = 5 * unlimited.getUsedNativeBytes();
+        long maxBytes = 5 * unlimited.getUsedHeapBytes();
         SegmentCache cache = createCache(maxBytes);
         repeatSearch(views.getFirst(), cache);
         List<ShardView> unsearched = views.subList(1, 7);
         for (ShardView view : unsearched) {
             cache.warmSegments(1, listLeaves(view));
         }
-        assertThat(cache.getUsedNativeBytes()).isBetween(maxBytes / 2, maxBytes);
+        assertThat(cache.getUsedHeapBytes()).isBetween(maxBytes / 2, maxBytes);
 
         for (ShardView view : List.of(views.getLast(), views.getFirst())) {
             assertThat(new CachedShard(cache, 1, view.getSearcher(), _ -> false, _ -> {})
                             .getSegments()
                             .getFirst()
-                            .findPostings("title"))
+                            .findColumn("price"))
                     .isNotNull();
         }
         views.forEach(ShardView::close);

@@ -131,10 +131,6 @@ public final class CachedSegment {
     /** Records that {@code path} has saved this search {@code savedNanos} in this segment, or would have. */
     public void addCredit(PathKey path, long savedNanos) {}
 
-    public @Nullable CachedPostings findPostings(String fieldName) throws IOException {
-        return (CachedPostings) shard.findCopy(this, fieldName, CopyKind.POSTINGS);
-    }
-
     public @Nullable ValueIndex findValueIndex(String fieldName, boolean geoPoints) throws IOException {
         return state.hasUpdates(fieldName)
                 ? null

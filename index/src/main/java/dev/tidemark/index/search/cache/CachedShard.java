@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -23,14 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class CachedShard {
     private static final int MIN_CACHED_LIVE_COUNT = 1 << 12;
 
-    /** After about this many searches of a field its entries are read again, which tells the cache that they are still in use. */
-    private static final int MEAN_FIELD_REUSE_COUNT = 32;
-
     private static final AtomicLong LAST_READER_ID = new AtomicLong();
 
     private final long readerId = LAST_READER_ID.incrementAndGet();
-    private final SegmentCache cache;
-    private final Map<String, FieldPostings> postingsByField = new ConcurrentHashMap<>();
+
+    private final Map<String, ShardField> fields = new ConcurrentHashMap<>();
     private final Consumer<Throwable> onFailure;
     private final Predicate<String> isKeywordField;
     private final List<CachedSegment> segments = new ArrayList<>();
@@ -42,9 +38,6 @@ public final class CachedShard {
     /** By field, and then by kind and segment. Racing threads fill the arrays on demand, with the same entries. */
     private final Map<String, SegmentCache.@Nullable Entry[]> entriesByField = new ConcurrentHashMap<>();
 
-    /** The copies of one field in all segments on disk. They are valid while the cache has dropped no further copy. */
-    private record FieldPostings(TermLookups lookups, long dropCount) {}
-
     record FieldStatistics(CollectionStatistics collection, LengthNormalization normalization, long tokenCount) {}
 
     /** {@code searcher} must stay open. A failure to build a heap copy is reported to {@code onFailure}. */
@@ -55,7 +48,7 @@ public final class CachedShard {
             Predicate<String> isKeywordField,
             Consumer<Throwable> onFailure) {
         this.isKeywordField = isKeywordField;
-        this.cache = cache;
+
         this.onFailure = onFailure;
         for (LeafReaderContext leaf : searcher.getLeafContexts()) {
             segments.add(new CachedSegment(this, segments.size(), leaf, cache.findEntries(indexId, leaf.reader())));
@@ -108,25 +101,13 @@ public final class CachedShard {
         return result;
     }
 
-    TermLookups findPostings(String fieldName) throws IOException {
-        long dropCount = cache.getDropCount();
-        FieldPostings known = postingsByField.get(fieldName);
-        if (known != null
-                && known.dropCount() == dropCount
-                && ThreadLocalRandom.current().nextInt(MEAN_FIELD_REUSE_COUNT) > 0) {
-            return known.lookups();
+    ShardField getField(String fieldName) throws IOException {
+        ShardField field = fields.get(fieldName);
+        if (field == null) {
+            field = new ShardField(segments, fieldName);
+            fields.put(fieldName, field);
         }
-        @Nullable CachedPostings[] fields = new CachedPostings[segments.size()];
-        boolean complete = true;
-        for (int i = 0; i < fields.length; i++) {
-            fields[i] = segments.get(i).findPostings(fieldName);
-            complete &= fields[i] != null || segments.get(i).isInMemory();
-        }
-        TermLookups lookups = new TermLookups(fields);
-        if (complete) {
-            postingsByField.put(fieldName, new FieldPostings(lookups, dropCount));
-        }
-        return lookups;
+        return field;
     }
 
     /** Returns -1 unless an earlier search has recorded the count. */

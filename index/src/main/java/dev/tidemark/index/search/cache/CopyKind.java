@@ -5,14 +5,11 @@ import java.io.IOException;
 import java.util.Set;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
-import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.Terms;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds of {@link FieldCopy}. */
 enum CopyKind {
-    POSTINGS,
     COLUMN,
     NUMBER_INDEX,
     GEO_INDEX;
@@ -28,23 +25,17 @@ enum CopyKind {
     /** Another generation may map the field differently. */
     boolean canCopyField(LeafReader segment, String fieldName) {
         FieldInfo info = segment.getFieldInfos().fieldInfo(fieldName);
-        return info != null
-                && (this == POSTINGS
-                        ? info.getIndexOptions() != IndexOptions.NONE
-                        : COLUMN_TYPES.contains(info.getDocValuesType()));
+        return info != null && COLUMN_TYPES.contains(info.getDocValuesType());
     }
 
-    long estimateBytes(LeafReader segment, String fieldName) throws IOException {
-        return this == POSTINGS
-                ? PostingsCopier.estimateBytes(Terms.getTerms(segment, fieldName))
-                : (long) segment.maxDoc() * Long.BYTES;
+    long estimateBytes(LeafReader segment) {
+        return (long) segment.maxDoc() * Long.BYTES;
     }
 
     /** Returns null if the field cannot be copied. */
     @Nullable
-    FieldCopy copyField(LeafReader segment, String fieldName, long estimatedBytes) throws IOException {
+    FieldCopy copyField(LeafReader segment, String fieldName) throws IOException {
         return switch (this) {
-            case POSTINGS -> PostingsCopier.copyField(segment, fieldName, 3 * estimatedBytes);
             case COLUMN -> HeapColumn.copyField(segment, fieldName);
             case NUMBER_INDEX -> ValueIndex.indexField(segment, fieldName, value -> value);
             case GEO_INDEX -> ValueIndex.indexField(segment, fieldName, GeoKeys::computeGeoKey);

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.cache;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.FilterLeafReader;
@@ -36,6 +37,10 @@ public final class FieldLengthFile implements Closeable {
         // The header only fills the output's buffer, so it cannot fail.
         CodecUtil.writeIndexHeader(output, FORMAT_NAME, VERSION, state.segmentInfo.getId(), "");
         return new FieldLengthFile(output);
+    }
+
+    public static boolean hasFile(SegmentWriteState state) throws IOException {
+        return List.of(state.directory.listAll()).contains(getFileName(state.segmentInfo));
     }
 
     public void writeField(String fieldName, int[] lengths) throws IOException {

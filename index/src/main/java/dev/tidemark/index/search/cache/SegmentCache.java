@@ -244,11 +244,11 @@ public final class SegmentCache {
         /** Returns null if the cache is disabled. */
         @Nullable
         Entry findEntry(LeafReader reader, String fieldName, CopyKind kind) throws IOException {
-            Budget budget = kind == CopyKind.POSTINGS ? nativeBudget : heapBudget;
+            Budget budget = heapBudget;
             FieldKey field = new FieldKey(indexId, fieldName, kind);
             Entry entry = entries.get(field);
             if (entry == null && budget.maxBytes > 0) {
-                long estimatedBytes = kind.estimateBytes(reader, fieldName);
+                long estimatedBytes = kind.estimateBytes(reader);
                 FieldUsage usage = usages.computeIfAbsent(field, _ -> new FieldUsage(nanoClock.getAsLong()));
                 entry = entries.computeIfAbsent(field, _ -> new Entry(field, budget, estimatedBytes, usage));
             }
@@ -342,7 +342,7 @@ public final class SegmentCache {
         private void buildCopy(LeafReader reader) throws IOException {
             FieldCopy built = null;
             try {
-                built = field.kind().copyField(reader, field.fieldName(), estimatedBytes);
+                built = field.kind().copyField(reader, field.fieldName());
             } finally {
                 synchronized (SegmentCache.this) {
                     budget.usedBytes += (built == null ? 0 : built.getByteCount()) - estimatedBytes;

@@ -1,71 +1,96 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.index.postings.MappedPostings;
+import dev.tidemark.index.postings.MappedTerms;
 import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** One term in the segments of one shard, for one search. Each segment looks it up once. Not thread-safe. */
+/** One term in the segments of one shard, for one search. Each segment looks it up at most once. Not thread-safe. */
 public final class ShardTerm {
     private final CachedShard shard;
     private final Term term;
-    private final TermLookups fields;
+    private final ShardField field;
 
-    /** From {@link TermLookups#findLocations}. For a segment without a copy, {@link #seekTerm} sets the frequency. */
-    private final long[] locations;
+    /** By segment index. The first use looks the term up in all mapped segments. */
+    private @Nullable MappedPostings @Nullable [] lists;
 
-    /** Filled on demand. */
-    private final @Nullable PostingList[] lists;
-
-    /** Filled on demand, for the segments without a copy. */
-    private final @Nullable TermsEnum[] positions;
+    /** Filled on demand, for the other segments. */
+    private final @Nullable Position[] positions;
 
     private int liveCount = -1;
+
+    /** {@code docFreq} is 0 if the segment lacks the term. */
+    private record Position(TermsEnum cursor, int docFreq) {}
 
     ShardTerm(CachedShard shard, Term term) throws IOException {
         this.shard = shard;
         this.term = term;
-        fields = shard.findPostings(term.field());
-        TermKey[] keys = new TermKey[shard.getSegments().size()];
-        Arrays.fill(keys, new TermKey(term.bytes()));
-        locations = fields.findLocations(keys);
-        lists = new PostingList[keys.length];
-        positions = new TermsEnum[keys.length];
+        field = shard.getField(term.field());
+        positions = new Position[field.terms.length];
     }
 
     public String getFieldName() {
         return term.field();
     }
 
-    /** Returns null if {@code segment} lacks the term, or has no copy of the field. */
-    public @Nullable PostingList findCachedList(CachedSegment segment) {
-        int index = segment.getIndex();
-        if (lists[index] == null && locations[index] != 0 && fields.hasField(index)) {
-            lists[index] = fields.openList(index, locations[index]);
+    /** Returns null if {@code segment} lacks the term, is in memory, or has an older format. */
+    public @Nullable MappedPostings findMappedPostings(CachedSegment segment) throws IOException {
+        if (lists == null) {
+            BytesRef[] terms = new BytesRef[positions.length];
+            Arrays.fill(terms, term.bytes());
+            lists = MappedTerms.findPostings(field.mappedTerms, terms);
         }
-        return lists[index];
+        return lists[segment.getIndex()];
     }
 
     /** Counts deleted documents too. */
     public int getDocFreq(CachedSegment segment) throws IOException {
-        if (!fields.hasField(segment.getIndex())) {
-            seekTerm(segment);
+        if (field.mappedTerms[segment.getIndex()] == null) {
+            return seekTerm(segment).docFreq();
         }
-        return (int) locations[segment.getIndex()];
+        MappedPostings postings = findMappedPostings(segment);
+        return postings == null ? 0 : postings.getDocFreq();
     }
 
-    /** Opens the postings in the reader of {@code segment}, which has the term. */
+    /** Returns the term's ordinal in the doc values of its keyword field, or a negative number if they lack it. */
+    public long findOrdinal(CachedSegment segment) throws IOException {
+        if (!field.sharesOrdinals(segment)) {
+            return DocValues.getSortedSet(segment.getReader(), term.field()).lookupTerm(term.bytes());
+        }
+        MappedPostings postings = findMappedPostings(segment);
+        return postings == null ? -1 : postings.getOrdinal();
+    }
+
+    /** Opens a cursor in {@code segment}, which has the term. */
     public PostingsEnum openPostings(CachedSegment segment, int flags) throws IOException {
-        return seekTerm(segment).postings(null, flags);
+        MappedPostings postings = findMappedPostings(segment);
+        return postings == null ? seekTerm(segment).cursor().postings(null, flags) : postings.openCursor();
     }
 
     public boolean hasLiveDocument() throws IOException {
-        for (CachedSegment segment : shard.getSegments().reversed()) {
-            if (countLiveDocuments(segment) > 0) {
+        for (CachedSegment segment : shard.getSegments()) {
+            int docFreq = getDocFreq(segment);
+            if (docFreq > segment.getReader().numDeletedDocs() || (docFreq > 0 && hasLiveDocument(segment))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasLiveDocument(CachedSegment segment) throws IOException {
+        Bits liveDocs = segment.getReader().getLiveDocs();
+        PostingsEnum postings = openPostings(segment, PostingsEnum.NONE);
+        while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+            if (liveDocs.get(postings.docID())) {
                 return true;
             }
         }
@@ -88,28 +113,23 @@ public final class ShardTerm {
     }
 
     public int countLiveDocuments(CachedSegment segment) throws IOException {
-        long[] liveWords = segment.getLiveWords();
         int docFreq = getDocFreq(segment);
-        if (liveWords == null || docFreq == 0) {
+        if (docFreq == 0 || segment.getLiveWords() == null) {
             return docFreq;
         }
-        PostingList list = findCachedList(segment);
-        if (list != null) {
-            return list.countLiveDocuments(liveWords);
-        }
-        PostingsEnum postings = openPostings(segment, PostingsEnum.NONE);
-        int count = 0;
-        for (int docId = postings.nextDoc(); docId != DocIdSetIterator.NO_MORE_DOCS; docId = postings.nextDoc()) {
-            count += (int) (liveWords[docId >> 6] >>> docId) & 1;
-        }
-        return count;
+        MappedPostings postings = findMappedPostings(segment);
+        return postings == null
+                ? LiveFrequencies.countLiveDocuments(
+                        segment.getState(), seekTerm(segment).cursor(), docFreq)
+                : LiveFrequencies.countLiveDocuments(segment.getState(), postings);
     }
 
-    private TermsEnum seekTerm(CachedSegment segment) throws IOException {
-        TermsEnum position = positions[segment.getIndex()];
+    private Position seekTerm(CachedSegment segment) throws IOException {
+        Position position = positions[segment.getIndex()];
         if (position == null) {
-            position = Terms.getTerms(segment.getReader(), term.field()).iterator();
-            locations[segment.getIndex()] = position.seekExact(term.bytes()) ? position.docFreq() : 0;
+            Terms terms = field.terms[segment.getIndex()];
+            TermsEnum cursor = terms == null ? TermsEnum.EMPTY : terms.iterator();
+            position = new Position(cursor, cursor.seekExact(term.bytes()) ? cursor.docFreq() : 0);
             positions[segment.getIndex()] = position;
         }
         return position;

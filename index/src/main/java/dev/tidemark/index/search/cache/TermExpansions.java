@@ -1,6 +1,8 @@
 package dev.tidemark.index.search.cache;
 
 import dev.tidemark.index.memory.MemoryTerms;
+import dev.tidemark.index.postings.MappedTerms;
+import dev.tidemark.index.postings.TermSignature;
 import dev.tidemark.query.dsl.ShardSearcher.SimilarTerm;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,10 +73,10 @@ final class TermExpansions {
         CompiledAutomaton automaton = null;
         for (CachedSegment segment : searcher.getSegments()) {
             searcher.checkDeadline();
-            CachedPostings cached = segment.findPostings(term.field());
+
             Terms terms = segment.getReader().terms(term.field());
-            if (cached != null) {
-                cached.visitSimilarTerms(term.bytes(), prefix, editCount, addIfSimilar);
+            if (terms instanceof MappedTerms mapped) {
+                mapped.visitSimilarTerms(term.bytes(), prefix, editCount, addIfSimilar);
             } else if (terms instanceof MemoryTerms recent) {
                 // Testing every term is cheaper than sorting them and compiling an automaton.
                 int signature = TermSignature.computeSignature(term.bytes());

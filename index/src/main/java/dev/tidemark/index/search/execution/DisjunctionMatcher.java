@@ -70,7 +70,7 @@ final class DisjunctionMatcher extends CountingMatcher {
     }
 
     @Override
-    void markMatches(int from, int to, long[] words) {
+    void markMatches(int from, int to, long[] words) throws IOException {
         for (Matcher clause : clauses) {
             workspace.maybeCheckDeadline();
             clause.markMatches(from, to, words);

@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.execution;
 
-import dev.tidemark.index.search.cache.PostingList;
+import dev.tidemark.index.postings.MappedPostings;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -52,12 +52,14 @@ final class DocSetMatcher extends Matcher {
             addedCount += to - from;
         }
 
-        void addPostings(PostingList postings) {
+        void addPostings(MappedPostings postings) throws IOException {
             int[] docIds = workspace.ints.acquireElement();
-            for (int from = 0; from < maxDoc; ) {
-                int to = postings.skipPostings(from, docIds.length);
-                addDocuments(docIds, 0, postings.readDocuments(from, to, 0, docIds));
-                from = to;
+            for (int index = 0, minDocId = 0; index < postings.getDocFreq(); ) {
+                int count = Math.min(docIds.length, postings.getDocFreq() - index);
+                postings.getDocIds().readDocIds(index, count, minDocId, docIds);
+                addDocuments(docIds, 0, count);
+                minDocId = docIds[count - 1];
+                index += count;
             }
             workspace.ints.releaseElement();
         }
@@ -116,7 +118,7 @@ final class DocSetMatcher extends Matcher {
     }
 
     @Override
-    public int readMatches(int from, int to, int[] docIds) {
+    public int readMatches(int from, int to, int[] docIds) throws IOException {
         if (bits != null) {
             WindowBitSet window = workspace.bitSets.acquireElement();
             window.addMatches(this, from, to);
@@ -165,7 +167,7 @@ final class DocSetMatcher extends Matcher {
             return;
         }
         for (int i = findCeilingIndex(sortedIds, size, docIds[0]); i < size && sortedIds[i] <= docIds[count - 1]; i++) {
-            int index = PostingList.findFloorIndex(docIds, count, sortedIds[i]);
+            int index = findFloorIndex(docIds, count, sortedIds[i]);
             matchCounts[index] += docIds[index] == sortedIds[i] ? 1 : 0;
         }
     }

@@ -119,7 +119,7 @@ public abstract class Matcher implements Lead {
      * Sets the bits of the matches from {@code from} to before {@code to}, however many they are, and possibly of other
      * documents in the first and last word. Word 0 is that of {@code from}.
      */
-    void markMatches(int from, int to, long[] words) {
+    void markMatches(int from, int to, long[] words) throws IOException {
         throw new UnsupportedOperationException();
     }
 

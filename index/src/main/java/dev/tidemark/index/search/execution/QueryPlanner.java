@@ -165,7 +165,7 @@ public final class QueryPlanner {
     private TermPlan createScoredTerm(Term term, IOSupplier<Float> weight) throws IOException {
         return new TermPlan(searcher.findTerm(term), () -> {
             searcher.checkDeadline();
-            return new TermPlan.TermWeight(checkWeight(weight.get()), searcher.getNormalization(term.field()));
+            return new TermWeight(checkWeight(weight.get()), searcher.getNormalization(term.field()));
         });
     }
 

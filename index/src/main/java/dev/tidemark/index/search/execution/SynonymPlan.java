@@ -53,19 +53,26 @@ final class SynonymPlan extends Plan {
                 readers.add(reader);
             }
         }
-        return readers.isEmpty()
-                ? null
-                : terms.getFirst().createImpactScorer((docIds, count, sums) -> {
-                    int[] impacts = workspace.ints.acquireElement();
-                    Arrays.fill(sums, 0, count, 0);
-                    for (TermPlan.ImpactReader reader : readers) {
-                        reader.readImpacts(docIds, count, impacts);
-                        for (int i = 0; i < count; i++) {
-                            sums[i] = (sums[i] + (impacts[i] & ~0xFF)) | (impacts[i] & 0xFF);
-                        }
-                    }
-                    workspace.ints.releaseElement();
-                });
+        if (readers.isEmpty()) {
+            return null;
+        }
+        TermWeight scoring = terms.getFirst().getWeight();
+        return (docIds, count, _, scores) -> {
+            int[] sums = workspace.ints.acquireElement();
+            int[] batchIndexes = workspace.ints.acquireElement();
+            int[] impacts = workspace.ints.acquireElement();
+            Arrays.fill(sums, 0, count, 0);
+            for (TermPlan.ImpactReader reader : readers) {
+                int matchCount = reader.readImpacts(docIds, count, batchIndexes, impacts);
+                for (int i = 0; i < matchCount; i++) {
+                    sums[batchIndexes[i]] = (sums[batchIndexes[i]] & ~0xFF) + impacts[i];
+                }
+            }
+            scoring.computeScores(sums, count, scores);
+            workspace.ints.releaseElement();
+            workspace.ints.releaseElement();
+            workspace.ints.releaseElement();
+        };
     }
 
     private double getRoundingError() {

@@ -1,56 +1,207 @@
 package dev.tidemark.index.search.execution;
 
-import dev.tidemark.index.search.cache.PostingList;
+import dev.tidemark.index.postings.BitmapDocIds;
+import dev.tidemark.index.postings.DocIdList;
+import dev.tidemark.index.postings.MappedPostings;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** The cached postings of a term. It may omit those whose impact number is below a minimum. */
+/** The mapped postings of a term. When it leads, it omits those that score below a minimum. */
 final class TermMatcher extends Matcher {
-    private final PostingList postings;
-    private final int minImpact;
+    /** Searching a batch for one posting costs as much as this many probes of the list. */
+    private static final int PROBES_PER_SEARCH = 4;
 
-    TermMatcher(Workspace workspace, PostingList postings, int minImpact) {
+    /** Locating a smaller batch in the list costs more than it can save. */
+    private static final int MIN_LOCATED_COUNT = 32;
+
+    private final MappedPostings postings;
+    private final @Nullable TermWeight weight;
+    private final double minScore;
+
+    // The last two results of findIndex and their arguments, which are usually the edges of a window.
+    private int lastDocId;
+    private int lastIndex;
+    private int previousDocId;
+    private int previousIndex;
+
+    TermMatcher(Workspace workspace, MappedPostings postings) {
+        this(workspace, postings, null, 0);
+    }
+
+    TermMatcher(Workspace workspace, MappedPostings postings, @Nullable TermWeight weight, double minScore) {
         super(workspace, postings.getDocFreq());
         this.postings = postings;
-        this.minImpact = minImpact;
+        this.weight = weight;
+        this.minScore = minScore;
     }
 
     @Override
-    public int findWindowEnd(int from, int maxCount) {
-        return postings.skipPostings(from, maxCount);
+    public int findWindowEnd(int from, int maxCount) throws IOException {
+        if (maxCount >= postings.getDocFreq() || maxCount >= postings.getDocFreq() - findIndex(from)) {
+            return Integer.MAX_VALUE;
+        }
+        int index = findIndex(from) + maxCount;
+        int[] docIds = workspace.ints.acquireElement();
+        postings.getDocIds().readDocIds(index, 1, from, docIds);
+        recordIndex(docIds[0], index);
+        workspace.ints.releaseElement();
+        return lastDocId;
     }
 
     @Override
-    public int readMatches(int from, int to, int[] docIds) {
-        return postings.readDocuments(from, to, minImpact, docIds);
+    public int readMatches(int from, int to, int[] docIds) throws IOException {
+        int fromIndex = findIndex(from);
+        int count = findIndex(to) - fromIndex;
+        if (weight != null) {
+            return readCompetitiveMatches(weight, fromIndex, fromIndex + count, from, docIds);
+        }
+        if (count > 0) {
+            postings.getDocIds().readDocIds(fromIndex, count, from, docIds);
+        }
+        return count;
+    }
+
+    private int readCompetitiveMatches(TermWeight scoring, int fromIndex, int toIndex, int minDocId, int[] docIds)
+            throws IOException {
+        int[] values = workspace.ints.acquireElement();
+        float[] scores = workspace.floats.acquireElement();
+        int minScoreBits = encodeMinScore(minScore);
+        int count = 0;
+        for (int start = fromIndex, end; start < toIndex; start = end) {
+            end = Math.min(toIndex, (start | (MappedPostings.BLOCK_SIZE - 1)) + 1);
+            if (scoring.computeScore(postings.readMaxImpact(start / MappedPostings.BLOCK_SIZE)) >= minScore) {
+                for (int i = 0; i < end - start; i++) {
+                    values[i] = postings.readImpact(start + i);
+                }
+                scoring.computeScores(values, end - start, scores);
+                postings.getDocIds().readDocIds(start, end - start, count == 0 ? minDocId : docIds[count - 1], values);
+                for (int i = 0; i < end - start; i++) {
+                    docIds[count] = values[i];
+                    count += (minScoreBits - 1 - Float.floatToRawIntBits(scores[i])) >>> (Integer.SIZE - 1);
+                }
+            }
+        }
+        workspace.floats.releaseElement();
+        workspace.ints.releaseElement();
+        return count;
+    }
+
+    /** Returns the bits of the lowest float that is at least {@code score}. Such bits compare as their floats do. */
+    private static int encodeMinScore(double score) {
+        return Float.floatToRawIntBits((float) score) + ((float) score < score ? 1 : 0);
     }
 
     @Override
     boolean canMarkMatches() {
-        return minImpact <= 1;
+        return weight == null;
     }
 
     @Override
-    void markMatches(int from, int to, long[] words) {
-        postings.markDocuments(from, to, words);
-    }
-
-    @Override
-    public int retainMatches(int[] docIds, int count) {
-        int[] presence = workspace.ints.acquireElement();
-        int retainedCount = postings.readPresence(docIds, count, workspace.impactTable, presence)
-                ? retainByValue(docIds, count, presence, 1, Integer.MAX_VALUE)
-                : 0;
-        workspace.ints.releaseElement();
-        return retainedCount;
-    }
-
-    @Override
-    void countMatches(int[] docIds, int count, int[] matchCounts) {
-        int[] presence = workspace.ints.acquireElement();
-        if (postings.readPresence(docIds, count, workspace.impactTable, presence)) {
+    void markMatches(int from, int to, long[] words) throws IOException {
+        DocIdList list = postings.getDocIds();
+        if (list instanceof BitmapDocIds bitmap) {
+            bitmap.markDocuments(from, to, words);
+            return;
+        }
+        int[] docIds = workspace.ints.acquireElement();
+        int firstWord = from >> 6;
+        for (int index = findIndex(from), endIndex = findIndex(to); index < endIndex; ) {
+            int count = Math.min(docIds.length, endIndex - index);
+            list.readDocIds(index, count, from, docIds);
             for (int i = 0; i < count; i++) {
-                matchCounts[i] += Math.min(1, presence[i]);
+                words[(docIds[i] >> 6) - firstWord] |= 1L << docIds[i];
             }
+            index += count;
         }
         workspace.ints.releaseElement();
+    }
+
+    @Override
+    public int retainMatches(int[] docIds, int count) throws IOException {
+        int[] batchIndexes = workspace.ints.acquireElement();
+        int matchCount = findPostings(docIds, count, batchIndexes, workspace.ints.acquireElement());
+        for (int i = 0; i < matchCount; i++) {
+            docIds[i] = docIds[batchIndexes[i]];
+        }
+        workspace.ints.releaseElement();
+        workspace.ints.releaseElement();
+        return matchCount;
+    }
+
+    @Override
+    void countMatches(int[] docIds, int count, int[] matchCounts) throws IOException {
+        int[] batchIndexes = workspace.ints.acquireElement();
+        int matchCount = findPostings(docIds, count, batchIndexes, workspace.ints.acquireElement());
+        for (int i = 0; i < matchCount; i++) {
+            matchCounts[batchIndexes[i]]++;
+        }
+        workspace.ints.releaseElement();
+        workspace.ints.releaseElement();
+    }
+
+    /** Implements {@link TermPlan.ImpactReader}. */
+    int readImpacts(int[] docIds, int count, int[] batchIndexes, int[] impacts) throws IOException {
+        int matchCount = findPostings(docIds, count, batchIndexes, impacts);
+        for (int i = 0; i < matchCount; i++) {
+            impacts[i] = postings.readImpact(impacts[i]);
+        }
+        return matchCount;
+    }
+
+    /** Writes the index in the batch and the index in the list of each document that has the term; returns their number. */
+    private int findPostings(int[] docIds, int count, int[] batchIndexes, int[] postingIndexes) throws IOException {
+        if (count >= MIN_LOCATED_COUNT) {
+            int fromIndex = findIndex(docIds[0]);
+            int postingCount = findIndex(docIds[count - 1] + 1) - fromIndex;
+            if (postingCount <= count / PROBES_PER_SEARCH) {
+                return postingCount == 0
+                        ? 0
+                        : searchBatch(fromIndex, postingCount, docIds, count, batchIndexes, postingIndexes);
+            }
+        }
+        postings.getDocIds().findIndexes(docIds, count, postingIndexes);
+        return IntBatches.compactNonNegative(postingIndexes, count, batchIndexes);
+    }
+
+    /** The binary searches advance together, so that none waits for its previous step. */
+    private int searchBatch(
+            int fromIndex, int postingCount, int[] docIds, int count, int[] batchIndexes, int[] postingIndexes)
+            throws IOException {
+        int[] targets = postingIndexes;
+        postings.getDocIds().readDocIds(fromIndex, postingCount, docIds[0], targets);
+        Arrays.fill(batchIndexes, 0, postingCount, 0);
+        for (int length = count; length > 1; length -= length >> 1) {
+            int half = length >> 1;
+            for (int i = 0; i < postingCount; i++) {
+                batchIndexes[i] += half & ~((targets[i] - docIds[batchIndexes[i] + half]) >> (Integer.SIZE - 1));
+            }
+        }
+        int matchCount = 0;
+        for (int i = 0; i < postingCount; i++) {
+            int increment = 1 + ((docIds[batchIndexes[i]] - targets[i]) >> (Integer.SIZE - 1));
+            batchIndexes[matchCount] = batchIndexes[i];
+            postingIndexes[matchCount] = fromIndex + i;
+            matchCount += increment;
+        }
+        return matchCount;
+    }
+
+    /** Returns the number of postings before {@code docId}. */
+    private int findIndex(int docId) throws IOException {
+        if (docId == previousDocId) {
+            return previousIndex;
+        }
+        if (docId != lastDocId) {
+            recordIndex(docId, postings.getDocIds().countPostingsBefore(docId));
+        }
+        return lastIndex;
+    }
+
+    private void recordIndex(int docId, int index) {
+        previousDocId = lastDocId;
+        previousIndex = lastIndex;
+        lastDocId = docId;
+        lastIndex = index;
     }
 }

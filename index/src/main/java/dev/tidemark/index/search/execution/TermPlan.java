@@ -1,8 +1,7 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.postings.MappedPostings;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.LengthNormalization;
-import dev.tidemark.index.search.cache.PostingList;
 import dev.tidemark.index.search.cache.ShardTerm;
 import java.io.IOException;
 import java.util.Arrays;
@@ -12,7 +11,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A term. A segment without a cached copy of the field reads Lucene's postings. */
+/** A term. A segment in memory or in an older format reads it through Lucene's cursors. */
 final class TermPlan extends Plan {
     private final ShardTerm term;
     private final @Nullable IOSupplier<TermWeight> weightFactory;
@@ -20,12 +19,9 @@ final class TermPlan extends Plan {
     /** Computed on first use, since it needs the term's live documents counted, and many shards have no match. */
     private @Nullable TermWeight weight;
 
-    /** {@code value} is the boost times the inverse document frequency. */
-    record TermWeight(float value, LengthNormalization normalization) {}
-
-    /** Reads, for each document of a batch, the term's frequency above the norm byte; 0 without the term. */
     interface ImpactReader {
-        void readImpacts(int[] docIds, int count, int[] impacts) throws IOException;
+        /** Writes the index in the batch and the impact of each document that has the term, and returns their number. */
+        int readImpacts(int[] docIds, int count, int[] batchIndexes, int[] impacts) throws IOException;
     }
 
     /** {@code weightFactory} is null if the term is not scored. */
@@ -54,15 +50,9 @@ final class TermPlan extends Plan {
     @Nullable
     Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
         CachedSegment segment = range.segment();
-        PostingList postings = term.findCachedList(segment);
+        MappedPostings postings = term.findMappedPostings(segment);
         if (postings != null) {
-            return new TermMatcher(
-                    workspace,
-                    postings,
-                    minScore > 0
-                            ? postings.findMinImpact(
-                                    getWeight().normalization(), getWeight().value(), minScore)
-                            : 0);
+            return new TermMatcher(workspace, postings, minScore > 0 ? getWeight() : null, minScore);
         }
         int docFreq = term.getDocFreq(segment);
         return docFreq == 0
@@ -72,10 +62,9 @@ final class TermPlan extends Plan {
 
     @Override
     float computeMaxScore(DocRange range) throws IOException {
-        PostingList postings = term.findCachedList(range.segment());
+        MappedPostings postings = term.findMappedPostings(range.segment());
         if (postings != null) {
-            return LengthNormalization.computeScore(
-                    getWeight().value(), postings.getMaxFactor(getWeight().normalization()));
+            return getWeight().computeScore(postings.getMaxImpact());
         }
         return term.getDocFreq(range.segment()) == 0 ? 0 : getWeight().value();
     }
@@ -83,36 +72,25 @@ final class TermPlan extends Plan {
     @Override
     @Nullable
     BatchScorer createOptionalScorer(CachedSegment segment) throws IOException {
-        PostingList postings = term.findCachedList(segment);
-        if (postings == null) {
-            ImpactReader impacts = openImpacts(segment);
-            return impacts == null ? null : createImpactScorer(impacts);
+        ImpactReader reader = openImpacts(segment);
+        if (reader == null) {
+            return null;
         }
-        float[] factors = postings.getFactors(getWeight().normalization());
+        TermWeight scoring = getWeight();
         return (docIds, count, _, scores) -> {
-            int[] impactNumbers = workspace.ints.acquireElement();
-            if (postings.readImpacts(docIds, count, workspace.impactTable, impactNumbers)) {
-                for (int i = 0; i < count; i++) {
-                    scores[i] = factors[impactNumbers[i]];
-                }
-                convertFactors(getWeight().value(), scores, count);
-            } else {
-                Arrays.fill(scores, 0, count, 0);
-            }
-            workspace.ints.releaseElement();
-        };
-    }
-
-    /** Scores the frequencies of {@code reader} with this plan's weight. */
-    BatchScorer createImpactScorer(ImpactReader reader) throws IOException {
-        LengthNormalization lengths = getWeight().normalization();
-        return (docIds, count, _, scores) -> {
+            int[] batchIndexes = workspace.ints.acquireElement();
             int[] impacts = workspace.ints.acquireElement();
-            reader.readImpacts(docIds, count, impacts);
-            for (int i = 0; i < count; i++) {
-                scores[i] = lengths.computeFactor(impacts[i] >>> Byte.SIZE, impacts[i]);
+            float[] matchScores = workspace.floats.acquireElement();
+            int matchCount = reader.readImpacts(docIds, count, batchIndexes, impacts);
+            scoring.computeScores(impacts, matchCount, matchCount == count ? scores : matchScores);
+            if (matchCount < count) {
+                Arrays.fill(scores, 0, count, 0);
+                for (int i = 0; i < matchCount; i++) {
+                    scores[batchIndexes[i]] = matchScores[i];
+                }
             }
-            convertFactors(getWeight().value(), scores, count);
+            workspace.floats.releaseElement();
+            workspace.ints.releaseElement();
             workspace.ints.releaseElement();
         };
     }
@@ -120,26 +98,14 @@ final class TermPlan extends Plan {
     /** Returns null if {@code segment} lacks the term. */
     @Nullable
     ImpactReader openImpacts(CachedSegment segment) throws IOException {
-        PostingList postings = term.findCachedList(segment);
+        MappedPostings postings = term.findMappedPostings(segment);
         if (postings == null) {
             return term.getDocFreq(segment) == 0 ? null : new LuceneImpactReader(segment);
         }
-        return (docIds, count, impacts) -> {
-            boolean present = postings.readImpacts(docIds, count, workspace.impactTable, impacts);
-            for (int i = 0; i < count; i++) {
-                impacts[i] = present ? postings.getImpact(impacts[i]) : 0;
-            }
-        };
+        return new TermMatcher(workspace, postings)::readImpacts;
     }
 
-    /** A loop of its own, which the compiler vectorizes. */
-    private static void convertFactors(float weight, float[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            values[i] = LengthNormalization.computeScore(weight, values[i]);
-        }
-    }
-
-    private TermWeight getWeight() throws IOException {
+    TermWeight getWeight() throws IOException {
         if (weight == null) {
             weight = Objects.requireNonNull(weightFactory).get();
         }
@@ -156,18 +122,22 @@ final class TermPlan extends Plan {
         }
 
         @Override
-        public void readImpacts(int[] docIds, int count, int[] impacts) throws IOException {
+        public int readImpacts(int[] docIds, int count, int[] batchIndexes, int[] impacts) throws IOException {
             if (postings == null) {
                 postings = term.openPostings(segment, PostingsEnum.FREQS);
                 norms = segment.getReader().getNormValues(term.getFieldName());
             }
             int current = postings.docID();
+            int matchCount = 0;
             for (int i = 0; i < count; i++) {
                 current = current < docIds[i] ? postings.advance(docIds[i]) : current;
-                impacts[i] = current == docIds[i]
-                        ? (postings.freq() << Byte.SIZE) | CachedSegment.readNorm(norms, current)
-                        : 0;
+                if (current == docIds[i]) {
+                    batchIndexes[matchCount] = i;
+                    impacts[matchCount++] =
+                            MappedPostings.encodeImpact(postings.freq(), CachedSegment.readNorm(norms, current));
+                }
             }
+            return matchCount;
         }
     }
 }

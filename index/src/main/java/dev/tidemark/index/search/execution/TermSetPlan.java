@@ -1,13 +1,11 @@
 package dev.tidemark.index.search.execution;
 
-import dev.tidemark.index.search.cache.CachedPostings;
+import dev.tidemark.index.postings.MappedPostings;
+import dev.tidemark.index.postings.MappedTerms;
+import dev.tidemark.index.postings.MappedTermsEnum;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.CachedTermsEnum;
 import dev.tidemark.index.search.cache.LiveSearcher;
-import dev.tidemark.index.search.cache.PostingList;
 import dev.tidemark.index.search.cache.ShardTerm;
-import dev.tidemark.index.search.cache.TermKey;
-import dev.tidemark.index.search.cache.TermLookups;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +47,6 @@ final class TermSetPlan extends Plan {
     /** Empty unless the terms are a list that is short enough to be looked up one by one. */
     private final List<BytesRef> terms = new ArrayList<>();
 
-    private final TermKey[] keys;
     private final List<ShardTerm> shardTerms = new ArrayList<>();
 
     // The terms of the segment that was opened last.
@@ -66,8 +63,6 @@ final class TermSetPlan extends Plan {
                 terms.add(BytesRef.deepCopyOf(term));
             }
         }
-        keys = new TermKey[terms.size() > MAX_SHARD_TERM_COUNT ? terms.size() : 0];
-        Arrays.setAll(keys, i -> new TermKey(terms.get(i)));
     }
 
     @Override
@@ -93,7 +88,7 @@ final class TermSetPlan extends Plan {
         workspace.maybeCheckDeadline();
         clauses.clear();
         DocSetMatcher.Builder rareTerms = new DocSetMatcher.Builder(workspace, segment.getMaxDoc());
-        if (!terms.isEmpty() && keys.length == 0) {
+        if (!terms.isEmpty() && terms.size() <= MAX_SHARD_TERM_COUNT) {
             findShardTerms(segment, rareTerms);
         } else {
             findSegmentTerms(segment, rareTerms);
@@ -110,9 +105,9 @@ final class TermSetPlan extends Plan {
         }
         for (ShardTerm term : shardTerms) {
             int docFreq = term.getDocFreq(segment);
-            PostingList postings = term.findCachedList(segment);
+            MappedPostings postings = term.findMappedPostings(segment);
             if (postings != null) {
-                addCachedTerm(segment, postings, rareTerms);
+                addMappedTerm(segment, postings, rareTerms);
             } else if (isSeparate(docFreq, segment)) {
                 clauses.add(() ->
                         new IteratorMatcher(workspace, docFreq, () -> term.openPostings(segment, PostingsEnum.NONE)));
@@ -123,22 +118,21 @@ final class TermSetPlan extends Plan {
     }
 
     private void findSegmentTerms(CachedSegment segment, DocSetMatcher.Builder rareTerms) throws IOException {
-        CachedPostings field = segment.findPostings(query.getField());
-        if (field != null && keys.length > 0) {
-            CachedPostings[] fields = new CachedPostings[keys.length];
+        MappedTerms field = segment.getReader().terms(query.getField()) instanceof MappedTerms mapped ? mapped : null;
+        if (field != null && !terms.isEmpty()) {
+            MappedTerms[] fields = new MappedTerms[terms.size()];
             Arrays.fill(fields, field);
-            TermLookups lookups = new TermLookups(fields);
-            for (long location : lookups.findLocations(keys)) {
-                if (location != 0) {
-                    addCachedTerm(segment, lookups.openList(0, location), rareTerms);
+            for (MappedPostings postings : MappedTerms.findPostings(fields, terms.toArray(BytesRef[]::new))) {
+                if (postings != null) {
+                    addMappedTerm(segment, postings, rareTerms);
                 }
             }
-        } else if (field == null || !tryFindCachedRange(segment, field, rareTerms)) {
+        } else if (field == null || !tryFindMappedRange(segment, field, rareTerms)) {
             findLuceneTerms(segment, rareTerms);
         }
     }
 
-    private boolean tryFindCachedRange(CachedSegment segment, CachedPostings field, DocSetMatcher.Builder rareTerms)
+    private boolean tryFindMappedRange(CachedSegment segment, MappedTerms field, DocSetMatcher.Builder rareTerms)
             throws IOException {
         BytesRef first;
         Predicate<BytesRef> precedesEnd;
@@ -152,18 +146,19 @@ final class TermSetPlan extends Plan {
         } else {
             return false;
         }
-        CachedTermsEnum position = new CachedTermsEnum(field, Terms.getTerms(segment.getReader(), query.getField()));
+        MappedTermsEnum position = field.iterator();
         BytesRef term = position.seekCeil(first) == TermsEnum.SeekStatus.END ? null : position.term();
         for (; term != null && precedesEnd.test(term); term = position.next()) {
-            addCachedTerm(segment, position.openList(), rareTerms);
+            addMappedTerm(segment, position.openPostings(), rareTerms);
         }
         return true;
     }
 
-    private void addCachedTerm(CachedSegment segment, PostingList postings, DocSetMatcher.Builder rareTerms) {
+    private void addMappedTerm(CachedSegment segment, MappedPostings postings, DocSetMatcher.Builder rareTerms)
+            throws IOException {
         workspace.maybeCheckDeadline();
         if (isSeparate(postings.getDocFreq(), segment)) {
-            clauses.add(() -> new TermMatcher(workspace, postings, 0));
+            clauses.add(() -> new TermMatcher(workspace, postings));
         } else {
             rareTerms.addPostings(postings);
         }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.execution;
 
+import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -30,12 +31,12 @@ final class WindowBitSet {
     }
 
     /** A window starts with this call or with {@link #addDocuments}, and has only the calls that go with that one. */
-    void addMatches(Matcher matcher, int from, int to) {
+    void addMatches(Matcher matcher, int from, int to) throws IOException {
         matcher.markMatches(from, to, words);
     }
 
     /** Follows {@link #addMatches}. {@code other} is empty before and after. */
-    void retainMatches(Matcher matcher, int from, int to, WindowBitSet other) {
+    void retainMatches(Matcher matcher, int from, int to, WindowBitSet other) throws IOException {
         long[] otherWords = other.words;
         int wordCount = countWords(from, to);
         matcher.markMatches(from, to, otherWords);

@@ -2,7 +2,6 @@ package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.ImpactTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +27,6 @@ public final class Workspace {
     public final Pool<long[]> longs = new Pool<>(() -> new long[BATCH_SIZE]);
     final Pool<double[]> doubles = new Pool<>(() -> new double[BATCH_SIZE]);
     final Pool<WindowBitSet> bitSets = new Pool<>(WindowBitSet::new);
-    final ImpactTable impactTable = new ImpactTable();
 
     final RowBatch rowBatch = new RowBatch();
 

@@ -2,8 +2,10 @@ package dev.tidemark.index.search.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.index.postings.MixedPostingsCodec;
 import dev.tidemark.query.dsl.ShardSearcher.SimilarTerm;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,22 +22,22 @@ import org.apache.lucene.index.MultiTerms;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.StringHelper;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TermExpansionsTest {
     private static final List<String> CHARACTERS = List.of("a", "b", "c", "d", "é", "я", "中", "😀");
 
     private final Random random = new Random(1);
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1 << 30})
-    void findsTheTermsThatLuceneFinds(int cacheBytes) throws IOException {
+    @Test
+    void findsTheTermsThatLuceneFinds(@TempDir Path directory) throws IOException {
         Set<Term> terms = new TreeSet<>();
-        try (IndexWriter writer =
-                new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig().setMaxBufferedDocs(1000))) {
+        try (IndexWriter writer = new IndexWriter(
+                new MMapDirectory(directory),
+                new IndexWriterConfig().setCodec(new MixedPostingsCodec()).setMaxBufferedDocs(600))) {
             for (int i = 0; i < 3000; i++) {
                 Term term = createTerm();
                 terms.add(term);
@@ -43,7 +45,7 @@ class TermExpansionsTest {
             }
             try (DirectoryReader reader = DirectoryReader.open(writer)) {
                 IndexSearcher base = new IndexSearcher(reader);
-                SegmentCache cache = new SegmentCache(0, cacheBytes, Runnable::run, () -> 0);
+                SegmentCache cache = new SegmentCache(0, 0, Runnable::run, () -> 0);
                 LiveSearcher searcher =
                         new LiveSearcher(base, new CachedShard(cache, 1, base, _ -> false, _ -> {}), () -> {});
                 for (int i = 0; i < 200; i++) {
@@ -55,7 +57,6 @@ class TermExpansionsTest {
                                     .limit(50)
                                     .toList());
                 }
-                assertThat(cache.getUsedNativeBytes() > 0).isEqualTo(cacheBytes > 0);
             }
         }
     }

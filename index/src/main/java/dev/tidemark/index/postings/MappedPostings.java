@@ -1,0 +1,154 @@
+package dev.tidemark.index.postings;
+
+import static dev.tidemark.index.postings.MappedFile.LONG_LAYOUT;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.ImpactsEnum;
+import org.apache.lucene.index.IndexOptions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The postings of one term in one field, read from a mapped file: the doc ids, an impact per posting, and, if the field
+ * has frequencies, an entry per block of postings. An impact is a frequency above a norm byte. It verifies the bytes that it reads,
+ * so it serves one search or one pass of a merge. Not thread-safe.
+ */
+public final class MappedPostings {
+    public static final int BLOCK_SIZE = 64;
+
+    /** A higher frequency would not fit an impact. */
+    static final int MAX_FREQUENCY = Integer.MAX_VALUE >> Byte.SIZE;
+
+    // A block's entry has, from the lowest bit: the lowest norm, the highest frequency, the width of its positions, and
+    // their file offset.
+    private static final int SATURATED_FREQUENCY = 0xFF;
+    private static final int POSITION_BITS_SHIFT = 16;
+    private static final int POSITION_OFFSET_SHIFT = 21;
+
+    private final MappedTerms.SegmentFiles files;
+    private final MemorySegment memory;
+    private final int ordinal;
+    private final TermHeader header;
+    private final IndexOptions options;
+
+    // These are set by the first call of getDocIds.
+    private @Nullable DocIdList docIds;
+    private RangeVerifier impactVerifier = RangeVerifier.VERIFIED;
+    private RangeVerifier blockVerifier = RangeVerifier.VERIFIED;
+    private int impactBits;
+    private long impactsOffset = Long.MIN_VALUE;
+    private long blocksOffset = Long.MIN_VALUE;
+
+    MappedPostings(MappedTerms.SegmentFiles files, int ordinal, TermHeader header, IndexOptions options) {
+        this.ordinal = ordinal;
+        this.files = files;
+        this.header = header;
+        this.options = options;
+        memory = files.lists().getMemory();
+    }
+
+    public static int encodeImpact(int frequency, int norm) {
+        return (frequency << Byte.SIZE) | norm;
+    }
+
+    public static int decodeFrequency(int impact) {
+        return impact >>> Byte.SIZE;
+    }
+
+    public static int decodeNorm(int impact) {
+        return impact & 0xFF;
+    }
+
+    static long encodeBlock(int maxFrequency, int minNorm, int positionBits, long positionOffset) {
+        return encodeImpact(Math.min(maxFrequency, SATURATED_FREQUENCY), minNorm)
+                | ((long) positionBits << POSITION_BITS_SHIFT)
+                | (positionOffset << POSITION_OFFSET_SHIFT);
+    }
+
+    /** Returns the rank of the term in its field. */
+    public int getOrdinal() {
+        return ordinal;
+    }
+
+    /** Counts deleted documents too. */
+    public int getDocFreq() {
+        return header.docFreq();
+    }
+
+    /** Returns a number that no other list of the segment has. */
+    public long getOffset() {
+        return header.listOffset();
+    }
+
+    /** Must precede the methods that take the index of a posting or of a block. */
+    public DocIdList getDocIds() throws IOException {
+        if (docIds == null) {
+            docIds = openList();
+        }
+        return docIds;
+    }
+
+    private DocIdList openList() throws IOException {
+        DocIdLayout layout = DocIdLayout.selectLayout(header.docFreq(), files.maxDoc());
+        long offset = header.listOffset();
+        impactBits = header.getImpactBits();
+        impactsOffset = offset + layout.getTotalBytes();
+        blocksOffset = impactsOffset + header.getImpactBytes();
+        long blockCount = MappedPostingsFormat.hasFrequencies(options) ? Math.ceilDiv(header.docFreq(), BLOCK_SIZE) : 0;
+        long byteCount = blocksOffset + blockCount * Long.BYTES - offset;
+        MappedFile file = files.lists();
+        if (byteCount > RecordChecksums.MAX_LIST_BYTES) {
+            file.verifyRange(offset, layout.getDirectoryBytes());
+            impactVerifier = new RangeVerifier(file);
+            blockVerifier = new RangeVerifier(file);
+            return layout.openList(memory, offset, new RangeVerifier(file));
+        }
+        file.loadRange(offset, byteCount);
+        if (RecordChecksums.computeListChecksum(memory, offset, (int) byteCount) != header.listChecksum()) {
+            throw new CorruptIndexException("checksum mismatch in the list at offset " + offset, files.listsName());
+        }
+        return layout.openList(memory, offset, RangeVerifier.VERIFIED);
+    }
+
+    public ImpactsEnum openCursor() throws IOException {
+        return new MappedPostingsEnum(this, MappedPostingsFormat.hasPositions(options) ? files.positions() : null);
+    }
+
+    public int readImpact(int index) throws IOException {
+        long bitOffset = (long) index * impactBits;
+        long offset = impactsOffset + (bitOffset >>> 3);
+        impactVerifier.verifyBytes(offset, offset + Long.BYTES);
+        int code = BitWriter.extractBits(memory.get(LONG_LAYOUT, offset), bitOffset, impactBits);
+        int normBits = header.normBits();
+        return encodeImpact((code >>> normBits) + 1, header.minNorm() + (code & ((1 << normBits) - 1)));
+    }
+
+    /** Returns an impact that scores at least as much as each of the list's. */
+    public int getMaxImpact() {
+        return encodeImpact(header.maxFrequency(), header.minNorm());
+    }
+
+    /** Returns an impact that scores at least as much as each of the postings of {@code block}. */
+    public int readMaxImpact(int block) throws IOException {
+        if (!MappedPostingsFormat.hasFrequencies(options)) {
+            return getMaxImpact();
+        }
+        int impact = (int) readBlock(block) & ((1 << POSITION_BITS_SHIFT) - 1);
+        return decodeFrequency(impact) == SATURATED_FREQUENCY ? getMaxImpact() : impact;
+    }
+
+    int readPositionBits(int block) throws IOException {
+        return ((int) readBlock(block) & ((1 << POSITION_OFFSET_SHIFT) - 1)) >>> POSITION_BITS_SHIFT;
+    }
+
+    long readPositionOffset(int block) throws IOException {
+        return readBlock(block) >>> POSITION_OFFSET_SHIFT;
+    }
+
+    private long readBlock(int block) throws IOException {
+        long offset = blocksOffset + (long) block * Long.BYTES;
+        blockVerifier.verifyBytes(offset, offset + Long.BYTES);
+        return memory.get(LONG_LAYOUT, offset);
+    }
+}

@@ -1,0 +1,171 @@
+package dev.tidemark.index.postings;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.function.Consumer;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and verifies the dictionary that a {@link FieldHeader} describes. Thread-safe. */
+final class TermDictionary {
+    private static final int SIGNATURES_PER_BATCH = 1024;
+
+    private final MappedFile file;
+    private final MemorySegment memory;
+    private final FieldHeader field;
+    private final long checksumSeed;
+    private final String fileName;
+
+    /** A reusable copy of one entry. Not thread-safe. */
+    static final class Entry {
+        final BytesRef term = new BytesRef();
+        int ordinal = -1;
+        private int headerOffset;
+        private @Nullable TermHeader header;
+
+        TermHeader getHeader() throws IOException {
+            if (header == null) {
+                header = TermHeader.readHeader(
+                        new ByteArrayDataInput(term.bytes, headerOffset, term.bytes.length - headerOffset));
+            }
+            return header;
+        }
+    }
+
+    TermDictionary(MappedFile file, String fileName, FieldHeader field, long checksumSeed) {
+        this.file = file;
+        this.fileName = fileName;
+        this.field = field;
+        this.checksumSeed = checksumSeed;
+        memory = file.getMemory();
+    }
+
+    long getBucketOffset(int hash) {
+        return field.bucketsOffset() + field.computeBucketOffset(hash);
+    }
+
+    /** Loads the cache line at {@code offset}. The result is not verified. */
+    byte prefetchByte(long offset) {
+        file.loadRange(offset, 1);
+        return memory.get(ValueLayout.JAVA_BYTE, offset);
+    }
+
+    /** Returns the offset of an entry that {@link #findEntry} may read for {@code hash}, or 0. It is not verified. */
+    long guessEntryOffset(int hash) {
+        long bucketOffset = getBucketOffset(hash);
+        long result = 0;
+        for (int index = 0; index < FieldHeader.SLOTS_PER_BUCKET; index++) {
+            long slot = FieldHeader.readSlot(memory, bucketOffset, index);
+            long entryOffset = FieldHeader.decodeEntryOffset(slot);
+            result = slot == FieldHeader.encodeSlot(hash, entryOffset) ? entryOffset : result;
+        }
+        return Math.min(result, field.bucketsOffset());
+    }
+
+    /** Reads the entry of {@code term} into {@code entry}, or returns false and leaves it undefined. */
+    boolean findEntry(BytesRef term, int hash, Entry entry) throws IOException {
+        long offset = getBucketOffset(hash);
+        for (int probe = 0; probe < FieldHeader.MAX_PROBE_COUNT; probe++, offset += FieldHeader.BUCKET_BYTES) {
+            file.loadRange(offset, FieldHeader.BUCKET_BYTES);
+            if (FieldHeader.computeBucketChecksum(memory, offset, checksumSeed + offset)
+                    != FieldHeader.readSlot(memory, offset, FieldHeader.SLOTS_PER_BUCKET)) {
+                throw new CorruptIndexException("checksum mismatch in the hash bucket at offset " + offset, fileName);
+            }
+            for (int index = 0; index < FieldHeader.SLOTS_PER_BUCKET; index++) {
+                long slot = FieldHeader.readSlot(memory, offset, index);
+                if (slot == 0) {
+                    return false;
+                }
+                long entryOffset = FieldHeader.decodeEntryOffset(slot);
+                if (slot == FieldHeader.encodeSlot(hash, entryOffset)
+                        && readEntryAt(entryOffset, entry).bytesEquals(term)) {
+                    return true;
+                }
+            }
+        }
+        int ordinal = findCeilingOrdinal(term, 0, field.termCount(), entry);
+        return ordinal < field.termCount() && readEntry(ordinal, entry).bytesEquals(term);
+    }
+
+    /** Returns the first ordinal in the range whose term is at least {@code target}, or {@code toOrdinal}. */
+    int findCeilingOrdinal(BytesRef target, int fromOrdinal, int toOrdinal, Entry scratch) throws IOException {
+        int low = fromOrdinal;
+        for (int high = toOrdinal; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (readEntry(middle, scratch).compareTo(target) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Returns the term. The ordinal in the entry verifies the offset that led to it. */
+    BytesRef readEntry(int ordinal, Entry entry) throws IOException {
+        readEntryAt(readEntryOffset(ordinal), entry);
+        if (entry.ordinal != ordinal) {
+            throw new CorruptIndexException(
+                    "the offset of term " + ordinal + " leads to term " + entry.ordinal, fileName);
+        }
+        return entry.term;
+    }
+
+    /** Passes at least the terms in the range that are within {@code editCount} edits of {@code term} to {@code visitor}. */
+    void visitSimilarTerms(BytesRef term, int editCount, int fromOrdinal, int toOrdinal, Consumer<BytesRef> visitor)
+            throws IOException {
+        int signature = TermSignature.computeSignature(term);
+        Entry entry = new Entry();
+        int[] values = new int[Math.min(SIGNATURES_PER_BATCH, toOrdinal - fromOrdinal)];
+        int[] indexes = new int[values.length];
+        for (int first = fromOrdinal; first < toOrdinal; first += values.length) {
+            int count = Math.min(values.length, toOrdinal - first);
+            long offset = field.getSignaturesOffset() + (long) first * Integer.BYTES;
+            file.verifyRange(offset, (long) count * Integer.BYTES);
+            MemorySegment.copy(memory, MappedFile.INT_LAYOUT, offset, values, 0, count);
+            int candidateCount = TermSignature.selectSimilarTerms(signature, editCount, values, count, indexes);
+            for (int i = 0; i < candidateCount; i++) {
+                values[i] = prefetchByte(Math.min(readEntryOffset(first + indexes[i]), field.bucketsOffset()));
+            }
+            for (int i = 0; i < candidateCount; i++) {
+                visitor.accept(readEntry(first + indexes[i], entry));
+            }
+        }
+    }
+
+    private long readEntryOffset(int ordinal) {
+        long offset = field.getEntryOffsetsOffset() + (long) ordinal * FieldHeader.ENTRY_OFFSET_BYTES;
+        file.loadRange(offset, Long.BYTES);
+        return FieldHeader.decodeEntryOffset(memory.get(MappedFile.LONG_LAYOUT, offset));
+    }
+
+    private BytesRef readEntryAt(long offset, Entry entry) throws IOException {
+        long maxByteCount = field.bucketsOffset() - offset - FieldHeader.ENTRY_PREFIX_BYTES;
+        if (offset < field.entriesOffset() || maxByteCount <= 0) {
+            throw new CorruptIndexException("entry offset " + offset + " is outside its field", fileName);
+        }
+        file.loadRange(offset, FieldHeader.BUCKET_BYTES);
+        int byteCount = memory.get(MappedFile.CHAR_LAYOUT, offset + Integer.BYTES);
+        byteCount = (int) Math.min(byteCount, maxByteCount);
+        BytesRef term = entry.term;
+        term.bytes = ArrayUtil.growNoCopy(term.bytes, byteCount);
+        MemorySegment.copy(
+                memory, ValueLayout.JAVA_BYTE, offset + FieldHeader.ENTRY_PREFIX_BYTES, term.bytes, 0, byteCount);
+        int checksum = RecordChecksums.computeChecksum(term.bytes, 0, byteCount) ^ (int) (checksumSeed + offset);
+        if (checksum != memory.get(MappedFile.INT_LAYOUT, offset)) {
+            throw new CorruptIndexException("checksum mismatch in the entry at offset " + offset, fileName);
+        }
+        ByteArrayDataInput input = new ByteArrayDataInput(term.bytes);
+        term.length = input.readVInt();
+        term.offset = input.getPosition();
+        input.skipBytes(term.length);
+        entry.ordinal = input.readVInt();
+        entry.headerOffset = input.getPosition();
+        entry.header = null;
+        return term;
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tidemark.index.search.execution;
+
+import java.util.stream.IntStream;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+import org.apache.lucene.util.Constants;
+
+/** Vectorized loops over the arrays of a batch. */
+final class IntBatches {
+    private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+
+    /** Narrower vectors have no instruction for {@code compress}, and without the optimizing compiler each is an object. */
+    private static final boolean USES_VECTORS = SPECIES.vectorBitSize() >= 256 && !Constants.IS_CLIENT_VM;
+
+    private static final int[] INDEXES =
+            IntStream.range(0, Workspace.BATCH_SIZE).toArray();
+
+    private IntBatches() {}
+
+    /** Keeps those of the first {@code count} {@code values} that are not negative, writes their former {@code indexes}, and returns their number. */
+    static int compactNonNegative(int[] values, int count, int[] indexes) {
+        int retainedCount = 0;
+        int i = 0;
+        for (int end = USES_VECTORS ? SPECIES.loopBound(count) : 0; i < end; i += SPECIES.length()) {
+            IntVector vector = IntVector.fromArray(SPECIES, values, i);
+            VectorMask<Integer> mask = vector.compare(VectorOperators.GE, 0);
+            vector.compress(mask).intoArray(values, retainedCount);
+            IntVector.fromArray(SPECIES, INDEXES, i).compress(mask).intoArray(indexes, retainedCount);
+            retainedCount += mask.trueCount();
+        }
+        for (; i < count; i++) {
+            int value = values[i];
+            values[retainedCount] = value;
+            indexes[retainedCount] = i;
+            retainedCount += ~value >>> (Integer.SIZE - 1);
+        }
+        return retainedCount;
+    }
+}
