@@ -358,7 +358,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [372](372-health-omits-bootstrap.md) | fixed | usability | Before the bootstrap, health points to an upgrade. | GatewayRoleTest |
 | [373](373-point-passes-cutover-after-deletion.md) | fixed | stall | For an index with a lost shard, the read point passes another index's cutover to a lost shard, and both answer 503. | RecoveryScenarioTest |
 | [400](400-failed-write-ends-loss-detection.md) | fixed | wrong | A failed write ends the detection of lost writes, so no hold begins. | LostWriteDetectorTest |
-| [401](401-hold-returns-after-resume-writes.md) | open | stall | After `resume-writes` and before the re-seed, a power loss of home begins a new write hold. | none |
+| [401](401-hold-returns-after-resume-writes.md) | fixed | stall | After `resume-writes` and before the re-seed, a power loss of home begins a new write hold. | ServedHistoryTest |
 | [406](406-refresh-succeeds-for-lost-write.md) | fixed | wrong | `refresh` succeeds for a write that a restore has lost. | RefreshWaitTest |
 | [410](410-new-paced-feed-is-throttled.md) | open | stall | A paced feed in large bulks that starts just before searches queue waits 10 s and gets 429. Seen once. | none |
 
