@@ -262,7 +262,13 @@ final class LuceneWriter implements ShardWriter {
 
     private Closeable registerUpdateFile(String fileName) {
         Closeable mapping = node.getMappingBudget().reserveMapping();
-        return () -> IOUtils.close(mapping, () -> directory.deleteFile(fileName));
+        return () -> {
+            mapping.close();
+            // The path of a destroyed writer may belong to a new one, which has the same file from the same commit.
+            if (!destroyed.get()) {
+                directory.deleteFile(fileName);
+            }
+        };
     }
 
     private BufferedIndex getIndex() {

@@ -153,6 +153,28 @@ class UpdateRecoveryTest extends UpdatedShardFixture {
         assertThat(storage.loadCommits()).isEmpty();
     }
 
+    /** A reopened replica reuses the names of scratch directories, and links the same update files into them. */
+    @Test
+    void snapshotOfAClosedStorageLeavesTheFilesOfItsSuccessor() throws IOException {
+        Commit commit;
+        try (ShardWriter writer = storage.openWriter(null)) {
+            applyRandomRecords(writer, 500, ShardWriter.Mode.BACKFILL);
+            try (Snapshot snapshot = writer.openSnapshot()) {
+                commit = writeCommit(snapshot);
+            }
+        }
+        ShardWriter reopenedWriter;
+        try (Snapshot retained = storage.openWriter(commit).openSnapshot()) {
+            storage.close();
+            openStorage();
+            reopenedWriter = storage.openWriter(commit);
+            DocumentModel.assertDocuments(retained, model.copyDocuments());
+        }
+        try (Snapshot snapshot = reopenedWriter.openSnapshot()) {
+            assertThat(storage.verifyCommit(writeCommit(snapshot).id())).isPositive();
+        }
+    }
+
     @Test
     void failedSpillFailsTheWriter() throws IOException {
         try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
