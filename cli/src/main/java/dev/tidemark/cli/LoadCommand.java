@@ -77,6 +77,9 @@ final class LoadCommand implements Callable<Integer> {
             description = "Low leaves other writes and searches their capacity (default: low).")
     WritePriority priority = WritePriority.LOW;
 
+    @Option(names = "--allow-missing-writes", description = "Loads an export although a region holds later writes.")
+    boolean allowsMissingWrites;
+
     @Option(names = "--dry-run", description = "Prints the documents as NDJSON, and writes nothing.")
     boolean dryRun;
 
@@ -223,8 +226,9 @@ final class LoadCommand implements Callable<Integer> {
         Versioning versioning =
                 overwrite ? Versioning.OVERWRITE : reader.hasVersionField() ? Versioning.EXTERNAL : Versioning.INITIAL;
         JsonNode exportHeader = file.findExportHeader().orElse(null);
-        ExportTarget export =
-                exportHeader == null ? null : new ExportTarget(target, exportHeader, indexName, display::printMessage);
+        ExportTarget export = exportHeader == null
+                ? null
+                : new ExportTarget(target, exportHeader, indexName, allowsMissingWrites, display::printMessage);
         if (export != null) {
             // Home may lack the alias, or have it on another index.
             indexName = export.getIndexName();

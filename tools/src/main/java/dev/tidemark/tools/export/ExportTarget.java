@@ -43,8 +43,16 @@ public final class ExportTarget {
     private Map<Long, ChangePositions> homeChangesByIndexId = Map.of();
     private boolean createdIndex;
 
-    /** Fails, without a change, if the export does not continue the history that home has. */
-    public ExportTarget(RestTarget gateway, JsonNode headerJson, String indexName, Consumer<String> log)
+    /**
+     * Fails, without a change, if the export does not continue the history that home has, or, unless {@code allowsMissingWrites}, if a
+     * region holds later lost writes.
+     */
+    public ExportTarget(
+            RestTarget gateway,
+            JsonNode headerJson,
+            String indexName,
+            boolean allowsMissingWrites,
+            Consumer<String> log)
             throws IOException {
         if (headerJson.path("formatVersion").asInt(0) != ExportHeader.FORMAT_VERSION) {
             throw new IOException("the export has the format version [" + headerJson.path("formatVersion")
@@ -66,6 +74,31 @@ public final class ExportTarget {
                     + ", but home has that history only through " + sharedSeqNo
                     + "; restore the backup that the export was given");
         }
+        if (!allowsMissingWrites) {
+            checkExportIsCurrent();
+        }
+    }
+
+    /** Must precede the rows, because they would win over those of a later export, and the last load begins the re-seed. */
+    private void checkExportIsCurrent() throws IOException {
+        for (Map.Entry<String, JsonNode> region : fetchRegionsAwaitingReseed()) {
+            long watermark = region.getValue().required("watermark").asLong();
+            if (watermark > header.watermark()) {
+                throw new IOException("the export ends at seq_no " + header.watermark() + ", but region ["
+                        + region.getKey() + "] holds lost writes through " + watermark
+                        + "; export each index from that region, or accept their loss with --allow-missing-writes");
+            }
+        }
+    }
+
+    /** Returns the name and the replication status of each region that has reported another history than home's. */
+    private List<Map.Entry<String, JsonNode>> fetchRegionsAwaitingReseed() throws IOException {
+        return sendIdempotent("GET", "/_replication", "")
+                .required("regions")
+                .propertyStream()
+                .filter(region -> region.getValue().required("history_mismatch").asBoolean()
+                        && !region.getValue().required("state").asString().equals("backfilling"))
+                .toList();
     }
 
     /** Returns home's state. A gateway of release 0.3.0 rejects that request, and describes only its region. */
@@ -92,8 +125,11 @@ public final class ExportTarget {
     /** Waits until the rows are searchable in the gateway's region, unless only a re-seed can make them so. */
     public void refreshIndex() throws IOException {
         String path = getIndexPath() + "/_refresh";
-        RestResponse response = gateway.execute(RestRequest.create("POST", path));
-        if (response.status() == 504 && response.describe().contains("until it is re-seeded")) {
+        // A gateway without a read point does not know of its region's mismatch, and answers only after the timeout.
+        RestResponse response = gateway.execute(RestRequest.create("POST", path + "?timeout=10s"));
+        if (response.status() == 504
+                && (response.describe().contains("until it is re-seeded")
+                        || !fetchRegionsAwaitingReseed().isEmpty())) {
             log.accept("the rows become searchable in this region with its re-seed");
         } else if (!response.isSuccessful()) {
             sendIdempotent("POST", path, "");

@@ -1,0 +1,118 @@
+package dev.tidemark.tools.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.protocol.history.RegionHistory;
+import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.tools.client.Credentials;
+import dev.tidemark.tools.client.RestClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Loads through a stub of a gateway whose home was restored from a backup. */
+class ExportTargetTest {
+    private static final History LOST_HISTORY = History.EMPTY.appendEpoch(7, 1);
+    private static final long BACKUP_SEQ_NO = 5;
+    private static final long EXPORT_SEQ_NO = 10;
+    private static final long HOME_SEQ_NO = 1_000;
+    private static final ServedIndex INDEX =
+            new ServedIndex(1, "items", List.of(), Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode(), 0L);
+
+    private final RestClient client = new RestClient(1, Credentials.NONE);
+    private final List<String> messages = new ArrayList<>();
+    private HttpServer gateway;
+
+    @BeforeEach
+    void startGateway() throws IOException {
+        gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        var epochs = LOST_HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
+        addRoute(
+                "/_history/home",
+                200,
+                new RegionHistory("us", HOME_SEQ_NO, epochs, epochs, List.of(), List.of(), List.of(INDEX), Map.of()));
+        gateway.start();
+    }
+
+    @AfterEach
+    void stopGateway() {
+        client.close();
+        gateway.stop(0);
+    }
+
+    @Test
+    void refusesAnExportThatEndsBeforeTheWatermarkOfALostHistory() throws IOException {
+        reportLostHistory(EXPORT_SEQ_NO + 2);
+
+        assertThatThrownBy(() -> createTarget(false))
+                .hasMessageContainingAll("seq_no 10", "[eu]", "through 12", "--allow-missing-writes");
+        assertThat(createTarget(true).getSharedSeqNo()).isEqualTo(BACKUP_SEQ_NO);
+    }
+
+    @Test
+    @Timeout(20)
+    void doesNotAwaitARegionWithoutAReadPointBeforeTheReseed() throws IOException {
+        reportLostHistory(EXPORT_SEQ_NO);
+        addRoute("/items/_refresh", 504, Map.of());
+
+        createTarget(false).refreshIndex();
+
+        assertThat(messages).containsExactly("the rows become searchable in this region with its re-seed");
+    }
+
+    private void reportLostHistory(long watermark) {
+        addRoute(
+                "/_replication",
+                200,
+                Map.of(
+                        "regions",
+                        Map.of(
+                                "us", Map.of("state", "live", "history_mismatch", false, "watermark", HOME_SEQ_NO),
+                                "eu",
+                                        Map.of(
+                                                "state",
+                                                "unreachable",
+                                                "history_mismatch",
+                                                true,
+                                                "watermark",
+                                                watermark))));
+    }
+
+    private void addRoute(String path, int status, Object response) {
+        gateway.createContext(path, exchange -> {
+            byte[] body = Json.MAPPER.writeValueAsBytes(response);
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+    }
+
+    private ExportTarget createTarget(boolean allowsMissingWrites) throws IOException {
+        var header = new ExportHeader(
+                ExportHeader.FORMAT_VERSION,
+                BACKUP_SEQ_NO,
+                EXPORT_SEQ_NO,
+                LOST_HISTORY.epochs(),
+                INDEX,
+                BACKUP_SEQ_NO,
+                INDEX,
+                List.of(),
+                Map.of(),
+                List.of("items"));
+        URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
+        return new ExportTarget(
+                client.openTarget(url), Json.MAPPER.valueToTree(header), "items", allowsMissingWrites, messages::add);
+    }
+}
