@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
 import dev.tidemark.protocol.home.WriteResponse;
+import dev.tidemark.protocol.home.WriteResult;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -79,7 +80,7 @@ final class LostWriteDetector {
 
     private void observeResponse(WriteResponse response) {
         if (proposer.getCatalog().writeHold() == null
-                && response.results().stream().anyMatch(result -> result.error() == null)) {
+                && response.results().stream().anyMatch(WriteResult::hasRecord)) {
             detecting = false;
         }
     }

@@ -14,6 +14,7 @@ import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
+import dev.tidemark.protocol.home.WriteResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,18 @@ class LostWriteDetectorTest {
                 new WriteOperation(WriteOperation.Type.INDEX, "missing", "sold", SimulatedHome.encodeJson("{}"), null);
         assertThat(home.write(operation).getFirst().error()).isNotNull();
         sendReport("eu", 500, true);
+
+        assertRefused(sendWrite());
+    }
+
+    @Test
+    void beginsAHoldAfterANoop() {
+        assertSaved(sendWrite());
+        startAfterRollback();
+        WriteOperation update = new WriteOperation(
+                WriteOperation.Type.UPDATE, "items", "sold", SimulatedHome.encodeJson("{'doc':{}}"), null);
+        assertThat(home.write(update).getFirst().outcome()).isEqualTo(WriteResult.Outcome.NOOP);
+        sendReport("eu", CLOCK_SEQ_NO + 500, true);
 
         assertRefused(sendWrite());
     }

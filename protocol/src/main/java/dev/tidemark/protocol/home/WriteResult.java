@@ -67,6 +67,14 @@ public record WriteResult(
                 .orElse(History.Position.NONE);
     }
 
+    /** Returns whether the write has added a record to the log. */
+    public boolean hasRecord() {
+        return switch (outcome) {
+            case CREATED, UPDATED, DELETED, NOT_FOUND -> true;
+            case NOOP, SKIPPED, FAILED -> false;
+        };
+    }
+
     public int getHttpStatus() {
         if (error != null) {
             return error.status();
