@@ -97,6 +97,13 @@ final class DottedPathResolver {
             descendants.add(new Cursor(cursor.member(), cursor.offset(), cursor.replaced() || replacesLongerKeys));
         }
         if (patchValues.isEmpty()) {
+            if (storedValues.stream().anyMatch(MergedMember::isInArray)) {
+                patchObjects.stream()
+                        .map(Cursor::member)
+                        .filter(member -> !member.isInArray())
+                        .forEach(
+                                member -> GeoPointPatch.checkPartialPointInArray(group.path(), member.getPatchValue()));
+            }
             if (!storedValues.isEmpty()) {
                 // The members of the patch move to the first stored value.
                 patchObjects.forEach(cursor -> GeoPointPatch.checkPartialPoint(

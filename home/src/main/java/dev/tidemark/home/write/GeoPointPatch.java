@@ -25,12 +25,22 @@ final class GeoPointPatch {
                 || (stored.isObject() && !isCompletePoint(path, stored))) {
             return;
         }
-        Set<String> storedKeys = listKeys(stored);
+        checkKeys(path, listKeys(stored), patch, "is not an object with that key");
+    }
+
+    /** Throws status 400 if {@code patch} is a part of a point. Nothing merges into a stored point within an array. */
+    static void checkPartialPointInArray(MappedPath path, Member patch) {
+        if (path.getKind() == MappedPath.Kind.GEO_POINT) {
+            checkKeys(path, Set.of(), patch, "is in an array");
+        }
+    }
+
+    private static void checkKeys(MappedPath path, Set<String> mergeableKeys, Member patch, String reason) {
         for (String key : listKeys(patch)) {
-            if (!storedKeys.contains(key) && GeoPoint.OBJECT_NOTATIONS.stream().anyMatch(keys -> keys.contains(key))) {
-                throw ApiException.illegalArgument(
-                        "cannot update only [" + key + "] of the geo point [" + path.getName()
-                                + "], because the stored value is not an object with that key; send the whole point");
+            if (!mergeableKeys.contains(key)
+                    && GeoPoint.OBJECT_NOTATIONS.stream().anyMatch(keys -> keys.contains(key))) {
+                throw ApiException.illegalArgument("cannot update only [" + key + "] of the geo point ["
+                        + path.getName() + "], because the stored value " + reason + "; send the whole point");
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.tidemark.home.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Settings;
@@ -72,6 +73,12 @@ class DottedPathResolverTest {
 
         assertThat(new String(merged.source(), UTF_8)).isEqualTo(expected);
         assertThat(merged.changed()).isEqualTo(changed);
+    }
+
+    @Test
+    void refusesAPartOfAPointThatIsStoredInAnArrayOfObjects() {
+        assertThatThrownBy(() -> mergeSource("{\"a\":[{\"g\":{\"lat\":1,\"lon\":2}}]}", "{\"a.g\":{\"lat\":3}}"))
+                .hasMessageContaining("cannot update only [lat] of the geo point [a.g]");
     }
 
     @Test
