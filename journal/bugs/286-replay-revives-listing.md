@@ -16,3 +16,8 @@ would break relisting by an upsert, which is the purpose of `always`.
 
 **Cost.** A duplicate of that delete which arrives out of order, after an unversioned relisting, now deletes the listing. Home receives the same requests in both
 cases; see [the design](../external-versions.md).
+
+**Second reading,** by an independent model. The limit is unavoidable for these requests. In each row of the design's table, home receives the same bytes in the same order, and the two histories need different
+results. Remembering the content of earlier writes would not help, since a real relisting or counter update can repeat it. Only the client can tell them apart.
+
+But the remedy, an external version on every operation, is not open to a feed of partial updates: `_update` refuses one with 400. Accepting it there, under the rule of an index operation, would close that gap.

@@ -14,3 +14,11 @@ gives each loss one hold, so `resume-writes` is final.
 **Limit.** If only a region that is cut off has the lost writes, there is no hold. Home cannot tell that from a power loss beside an ordinary cut, after which writes must resume. No Spin model covers the hold.
 
 **The simulation** was not run before the fix landed, and seed 943 then stalled: the report with which it requests a re-seed began a hold, which its operator never ended. It now does.
+
+**Second reading,** by an independent model, who reproduced the limit on real processes. That home accepts writes during the cut is unavoidable. That the deleted document returns for good is not:
+
+- `load` could apply an exported delete over a later write of the recovered home if the index lacks `allow_recreate`. That write cannot be a relisting: with the delete, it would have got 404 or 410. The result equals that of
+  a late delete. With `allow_recreate`, the same holds if the delete's external version is the higher one. Lost updates, such as one to `sold`, remain ambiguous.
+- After the link has healed, home reports the mismatch, and still accepts writes to the lost documents. A hold could begin then, once for each loss, if the region's read point is in the lost history. One stale relay cannot publish such a point, but an old disk can hold one, so `knownLossSeqNo` must still apply.
+
+Neither is built.

@@ -56,7 +56,8 @@ def reproduce() -> list[str]:
         if adds_region:
             wait_for_green(url)
             time.sleep(3)
-        resume_writes(url)
+        if not IS_CONTROL:
+            resume_writes(url)
         seq_no = write_bulk(url, "listings", {"new": {"price": 1}})[0]["_seq_no"]
         document_url = f"{region_url}/listings/_doc/new?min_watermark={seq_no}"
         if (status := send_request("GET", document_url).status) != 412:

@@ -62,7 +62,7 @@ def reproduce() -> list[str]:
         restart_home(cluster, [] if IS_CONTROL else LOG_NODES)
         if not IS_CONTROL:
             create_index(url, "listings")
-        resume_writes(url)
+            resume_writes(url)
         write = send_request("PUT", f"{url}/listings/_doc/new", {"price": 1})
         value = write.headers["x-tidemark-min-watermark"] if "--epoch" in sys.argv else write.body["_seq_no"]
         status = send_request("GET", f"{region_url}/listings/_doc/new?min_watermark={value}").status
