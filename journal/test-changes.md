@@ -629,4 +629,16 @@ The reader itself made two changes, which have had no second reader:
 - `BackupIT.checkMismatch` waits for the first relay's log line. The test was wrong: each relay probes home on its own timer, and any of them satisfies the earlier waits.
 - Four scripts that write after lost log disks run `resume-writes` first.
 
-The simulated operator now releases one write hold for each re-seed (`b6b03823`). That change, and those to tests and scripts in `d5c60842`, have had no second reading.
+The simulated operator now releases one write hold for each re-seed (`b6b03823`).
+
+## `d5c60842`, `b6b03823` and `e793b852`
+
+An independent model read them.
+
+| change | verdict |
+| --- | --- |
+| `BackupIT.checkMismatch` waits for the log line | As strict: it demands the same line of the same relay, and nothing promises an order among the relays. |
+| `resume-writes` in the two `operator_min_watermark_*` scripts | As strict with the trigger. **Their controls were weaker,** because they would have released a needless hold after a plain restart. They no longer run the command. |
+| `resume-writes` in the two other scripts | The same assertions. But `operator_export_after_lost_majority` thereby avoids the documented load during a hold, which [failed](bugs/467-load-awaits-region-without-read-point.md). |
+| The simulated operator releases one hold for each re-seed | Stricter than releasing every hold. A re-seed that begins none still releases one later hold of any cause. |
+| `LoadRetryTest` answers the health request | As strict: the sequences and assertions are unchanged. That request always succeeds, so its retry is not tested. |
