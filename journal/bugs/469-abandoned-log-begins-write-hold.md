@@ -7,4 +7,4 @@ Writes got 429 for the script's 40 s, although no relay had kept a lost write.
 
 **Likely cause,** by reading: that of [401](401-hold-returns-after-resume-writes.md). The abandoned node is a source that conflicts with the relays before their first probe of home has succeeded.
 
-**Workaround.** Empty that node, and run `resume-writes`.
+**Fix.** That of 401, with which the script passed once. It has no Java test of its own.
