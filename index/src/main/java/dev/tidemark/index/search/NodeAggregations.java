@@ -37,6 +37,9 @@ final class NodeAggregations implements AggregationContext {
     private final boolean allowsLargeHistogramKeys;
     private final IdentityHashMap<Query, QueryPlans> plans = new IdentityHashMap<>(4);
 
+    /** A plan may keep matches by segment index, which an earlier state of a segment shares with the current one. */
+    private final IdentityHashMap<Query, QueryPlans> earlierStatePlans = new IdentityHashMap<>(4);
+
     NodeAggregations(
             QueryParser parser,
             Function<CachedShard, QueryPlanner> planners,
@@ -101,7 +104,11 @@ final class NodeAggregations implements AggregationContext {
     }
 
     private QueryPlans getPlans(Query query) {
-        return plans.computeIfAbsent(query, _ -> new QueryPlans(planners, query, false));
+        return plans.computeIfAbsent(query, this::createPlans);
+    }
+
+    private QueryPlans createPlans(Query query) {
+        return new QueryPlans(planners, query, false);
     }
 
     @Override
@@ -121,9 +128,9 @@ final class NodeAggregations implements AggregationContext {
 
     @Override
     public CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException {
-        // A plan may keep matches by segment index, which both states of a segment share.
-        QueryPlans queryPlans = segment.hasEarlierState() ? new QueryPlans(planners, query, false) : getPlans(query);
-        return queryPlans.openFilter(segment);
+        return (segment.hasEarlierState() ? earlierStatePlans : plans)
+                .computeIfAbsent(query, this::createPlans)
+                .openFilter(segment);
     }
 
     @Override

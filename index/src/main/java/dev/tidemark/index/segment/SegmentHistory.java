@@ -1,6 +1,8 @@
 package dev.tidemark.index.segment;
 
+import dev.tidemark.index.updates.SegmentUpdates;
 import dev.tidemark.mapping.StoredDocuments;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,32 +32,49 @@ final class SegmentHistory {
         return newestKey;
     }
 
+    /** Logs the updated values of documents that the next changes delete, since a compaction may then drop their entries. */
+    void appendDeletedValues(int[] deletedDocIds, SegmentUpdates previousUpdates) throws IOException {
+        for (String fieldName : previousUpdates.getFieldNames()) {
+            SegmentUpdates.ValueLookup values = previousUpdates.openValues(fieldName);
+            for (int docId : deletedDocIds) {
+                long value = values.readValue(docId, Long.MIN_VALUE);
+                boolean updated = value != Long.MIN_VALUE || values.readValue(docId, 0) != 0;
+                if (updated) {
+                    appendOldValue(fieldName, docId, value);
+                }
+            }
+        }
+    }
+
     void appendChanges(TickChanges changes) {
         for (int docId : changes.deletedDocIds()) {
             deletions.appendChange(docId, 0);
         }
-        Map<String, Long> updateCounts = newestKey.updateCounts;
+        changes.updates().forEach(this::appendUpdate);
+        Map<String, Long> updateCounts = new HashMap<>(newestKey.updateCounts);
+        updatesByField.forEach((fieldName, log) -> updateCounts.put(fieldName, log.getEndPosition()));
         if (!changes.updates().isEmpty()) {
-            changes.updates().forEach(this::appendUpdate);
-            Map<String, Long> newCounts = new HashMap<>();
-            updatesByField.forEach((fieldName, log) -> newCounts.put(fieldName, log.getEndPosition()));
-            newCounts.put(
+            updateCounts.merge(
                     StoredDocuments.UPDATE_SEQ_NO_FIELD,
-                    newestKey.getUpdateCount(StoredDocuments.UPDATE_SEQ_NO_FIELD) + 1);
-            updateCounts = Map.copyOf(newCounts);
+                    (long) changes.updates().size(),
+                    Long::sum);
         }
-        newestKey =
-                new StateKey(newestKey.lineageId, newestKey.stateNumber + 1, deletions.getEndPosition(), updateCounts);
+        newestKey = new StateKey(
+                newestKey.lineageId, newestKey.stateNumber + 1, deletions.getEndPosition(), Map.copyOf(updateCounts));
     }
 
     private void appendUpdate(DocumentUpdate update) {
         for (DocumentUpdate.ValueChange value : update.values()) {
             if (value.oldValue() != value.newValue()) {
-                updatesByField
-                        .computeIfAbsent(value.fieldName(), _ -> new ChangeLog(maxDoc, true))
-                        .appendChange(update.docId(), value.oldValue());
+                appendOldValue(value.fieldName(), update.docId(), value.oldValue());
             }
         }
+    }
+
+    private void appendOldValue(String fieldName, int docId, long oldValue) {
+        updatesByField
+                .computeIfAbsent(fieldName, _ -> new ChangeLog(maxDoc, true))
+                .appendChange(docId, oldValue);
     }
 
     /** Returns null if the log no longer reaches back to {@code earlier}. */

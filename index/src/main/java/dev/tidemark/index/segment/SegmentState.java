@@ -3,6 +3,7 @@ package dev.tidemark.index.segment;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.updates.SegmentUpdates;
 import dev.tidemark.mapping.StoredDocuments;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -64,7 +65,8 @@ public final class SegmentState {
             @Nullable FixedBitSet newLiveDocs,
             int newLiveCount,
             @Nullable SegmentUpdates newUpdates,
-            TickChanges changes) {
+            TickChanges changes)
+            throws IOException {
         if (key.isBefore(history.getNewestKey()) || !newContent.getKey().equals(content.getKey())) {
             throw new IllegalStateException(
                     "state " + key.stateNumber + " is not the newest of " + newContent.getBaseReader());
@@ -75,6 +77,14 @@ public final class SegmentState {
         if (changes.deletedDocIds().length != liveCount - newLiveCount) {
             throw new IllegalArgumentException("changes has " + changes.deletedDocIds().length
                     + " deletedDocIds, but liveCount fell from " + liveCount + " to " + newLiveCount);
+        }
+        if (updates != null && changes.deletedDocIds().length > 0) {
+            try (Closeable files = updates.tryAcquireFiles()) {
+                if (files == null) {
+                    return createInitial(newContent, newLiveDocs, newLiveCount, newUpdates);
+                }
+                history.appendDeletedValues(changes.deletedDocIds(), updates);
+            }
         }
         history.appendChanges(changes);
         return new SegmentState(newContent, newLiveDocs, newLiveCount, newUpdates, history);
@@ -103,7 +113,7 @@ public final class SegmentState {
         return content;
     }
 
-    /** Returns the reader with this state's deletions and updates. It does not own the segment. */
+    /** Returns the reader with this state's deletions and updates. A deleted document may have any of its earlier values. */
     public LeafReader getReader() {
         return reader;
     }

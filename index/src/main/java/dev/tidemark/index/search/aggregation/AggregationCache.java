@@ -2,11 +2,11 @@ package dev.tidemark.index.search.aggregation;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.segment.StateKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import org.apache.lucene.index.IndexReader;
+import java.util.function.Predicate;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.RamUsageEstimator;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The exact aggregation results of repeated searches in single segments. A segment never gains a document, so a result
- * stays valid across ticks once the matches that were deleted since are subtracted. Thread-safe.
+ * follows the ticks by subtracting the deleted and updated matches, and adding the updated ones again. Thread-safe.
  */
 public final class AggregationCache {
     /** Longer searches are not cached. */
@@ -26,10 +26,6 @@ public final class AggregationCache {
 
     private final LongAdder hitCount = new LongAdder();
     private final Cache<Key, Entry> entries;
-    private final Cache<IndexReader.CacheKey, DeletionLog> logs = Caffeine.newBuilder()
-            .expireAfterAccess(RETENTION)
-            .executor(Runnable::run)
-            .build();
 
     /** The hashes of recent searches, indexed by their low bits. A race only changes which searches are cached. */
     private final int[] recentHashes;
@@ -47,20 +43,36 @@ public final class AggregationCache {
         }
     }
 
-    record Key(Search search, IndexReader.CacheKey segment) {}
+    record Key(Search search, long lineageId) {}
 
     /**
-     * The results while the segment has from {@code minDeletedCount} to {@code maxDeletedCount} deleted documents.
+     * The results of all states from {@code firstState} to {@code lastState}.
      *
      * @param results null if caching them saves nothing
-     * @param previous the results before {@code minDeletedCount}, for searches that still read an older tick
+     * @param previous the results before {@code firstState}, for searches that still read an older tick
      */
     record Entry(
-            int minDeletedCount,
-            int maxDeletedCount,
+            StateKey firstState,
+            StateKey lastState,
             int matchCount,
             @Nullable List<SegmentResult> results,
             @Nullable Entry previous) {
+        Entry createSuccessor(StateKey state, int newMatchCount, List<SegmentResult> newResults) {
+            return new Entry(
+                    state,
+                    state,
+                    newMatchCount,
+                    newResults,
+                    new Entry(firstState, lastState, matchCount, results, null));
+        }
+
+        /** {@code fieldFilter} selects the attributes that the results depend on. */
+        boolean coversState(StateKey state, Predicate<String> fieldFilter) {
+            return state.isBefore(firstState)
+                    ? state.countChanges(firstState, fieldFilter) == 0
+                    : !lastState.isBefore(state) || state.countChanges(lastState, fieldFilter) == 0;
+        }
+
         long getHeapBytes() {
             return ENTRY_OVERHEAD_BYTES
                     + (results == null ? 0 : SegmentResult.sumHeapBytes(results))
@@ -108,13 +120,6 @@ public final class AggregationCache {
     /** Stores {@code entry}, unless there is one of a newer tick. */
     void putEntry(Key key, Entry entry) {
         entries.asMap()
-                .merge(
-                        key,
-                        entry,
-                        (stored, added) -> stored.maxDeletedCount() > added.maxDeletedCount() ? stored : added);
-    }
-
-    DeletionLog getDeletionLog(Key key, CachedSegment segment) {
-        return logs.get(key.segment(), _ -> new DeletionLog(segment));
+                .merge(key, entry, (stored, added) -> added.lastState().isBefore(stored.lastState()) ? stored : added);
     }
 }

@@ -3,18 +3,20 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.index.search.aggregation.AggregationCache.Entry;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.execution.DocRange;
+import dev.tidemark.index.segment.Difference;
+import dev.tidemark.index.segment.SegmentState;
+import dev.tidemark.index.segment.StateKey;
 import dev.tidemark.query.aggregation.Aggregation;
 import dev.tidemark.query.aggregation.BucketBudget;
 import dev.tidemark.query.aggregation.DateHistogramAggregation;
 import dev.tidemark.query.aggregation.PartialAggregate;
 import dev.tidemark.query.dsl.ShardDependentQuery;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,8 @@ public final class AggregationPass {
     /** A larger result takes about as long to add as its matches take to collect. */
     private static final int MAX_CACHED_BYTES_PER_MATCH = 6;
 
-    /** Testing a deleted document against the query costs at least as much as collecting this many matches. */
-    private static final int MATCHES_PER_TESTED_DELETION = 2;
+    /** Testing a changed document against the query costs at least as much as collecting this many matches. */
+    private static final int MATCHES_PER_TESTED_CHANGE = 2;
 
     private static final String RELATIVE_DATE_PREFIX = "\"now";
 
@@ -80,6 +82,10 @@ public final class AggregationPass {
                 && aggregations.stream().allMatch(Aggregation::isCacheable)
                 && !ShardDependentQuery.hasShardDependentMatches(query);
         search = cached ? candidate : null;
+        if (cached) {
+            query.visit(keySources.readFields);
+            keySources.listFilters().forEach(filter -> filter.visit(keySources.readFields));
+        }
     }
 
     /**
@@ -90,21 +96,20 @@ public final class AggregationPass {
         if (tryCountRuns(segment)) {
             return null;
         }
-        IndexReader.CacheHelper helper = segment.getReader().getCoreCacheHelper();
-        if (search == null || helper == null || segment.getReader().maxDoc() < MIN_CACHED_MATCH_COUNT) {
+        SegmentState state = segment.getState();
+        if (search == null || segment.isInMemory() || segment.getMaxDoc() < MIN_CACHED_MATCH_COUNT) {
             return new SegmentCollector(segment, null);
         }
-        AggregationCache.Key key = new AggregationCache.Key(search, helper.getKey());
+        AggregationCache.Key key =
+                new AggregationCache.Key(search, state.getKey().getLineageId());
         Entry stored = cache.findEntry(key);
         if (stored == null || stored.results() == null) {
             return new SegmentCollector(segment, stored == null ? key : null);
         }
-        int deletedCount = segment.getReader().numDeletedDocs();
-        Entry entry = deletedCount > stored.maxDeletedCount()
-                ? subtractDeletions(key, stored, stored.results(), segment)
-                : deletedCount >= stored.minDeletedCount() ? stored : stored.previous();
-        if (entry == null || deletedCount < entry.minDeletedCount() || deletedCount > entry.maxDeletedCount()) {
-            return new SegmentCollector(segment, deletedCount > stored.maxDeletedCount() ? key : null);
+        boolean newer = stored.lastState().isBefore(state.getKey());
+        Entry entry = newer ? advanceEntry(key, stored, segment) : findCoveringEntry(stored, state.getKey());
+        if (entry == null) {
+            return new SegmentCollector(segment, newer ? key : null);
         }
         cache.countHit();
         totals.addResults(Objects.requireNonNull(entry.results()), entry.matchCount());
@@ -127,57 +132,91 @@ public final class AggregationPass {
         return result != null;
     }
 
-    /** Stores and returns the entry for the tick of {@code segment}, or returns null if the matches must be collected. */
-    private @Nullable Entry subtractDeletions(
-            AggregationCache.Key key, Entry stored, List<SegmentResult> results, CachedSegment segment)
-            throws IOException {
-        int deletedCount = segment.getReader().numDeletedDocs();
-        int[] deletions = deletedCount - stored.maxDeletedCount() > stored.matchCount() / MATCHES_PER_TESTED_DELETION
-                ? null
-                : cache.getDeletionLog(key, segment).listDeletions(stored.maxDeletedCount(), segment);
-        if (deletions == null) {
-            return null;
+    private @Nullable Entry findCoveringEntry(Entry newest, StateKey state) {
+        Entry entry = newest;
+        while (entry != null && !entry.coversState(state, keySources.readFields::mayContainField)) {
+            entry = entry.previous();
         }
-        Arrays.sort(deletions);
-        AggregatorTree deleted = collectDeletedMatches(segment, deletions);
-        List<SegmentResult> remaining = deleted == null ? results : deleted.subtractFrom(results);
-        if (remaining == null) {
-            return null;
-        }
-        Entry entry = deleted == null
-                ? new Entry(stored.minDeletedCount(), deletedCount, stored.matchCount(), results, stored.previous())
-                : new Entry(
-                        deletedCount,
-                        deletedCount,
-                        stored.matchCount() - (int) deleted.getDocCount(),
-                        remaining,
-                        new Entry(
-                                stored.minDeletedCount(),
-                                stored.maxDeletedCount(),
-                                stored.matchCount(),
-                                results,
-                                null));
-        cache.putEntry(key, entry);
         return entry;
     }
 
-    /** Returns null if none of the ascending {@code deletions} matches the query. */
-    private @Nullable AggregatorTree collectDeletedMatches(CachedSegment segment, int[] deletions) throws IOException {
+    /** Returns the entry for the later tick of {@code segment}, or null if the matches must be collected. */
+    private @Nullable Entry advanceEntry(AggregationCache.Key key, Entry stored, CachedSegment segment)
+            throws IOException {
+        SegmentState state = segment.getState();
+        Predicate<String> fieldFilter = keySources.readFields::mayContainField;
+        if (state.getKey().countChanges(stored.lastState(), fieldFilter)
+                > stored.matchCount() / MATCHES_PER_TESTED_CHANGE) {
+            return null;
+        }
+        return switch (state.compareWith(stored.lastState(), fieldFilter)) {
+            case Difference.Unchanged _ -> stored;
+            case Difference.Changed changes -> applyChanges(key, stored, changes, segment);
+            case Difference.Unknown _ -> null;
+        };
+    }
+
+    /** Stores and returns the entry after {@code changes}, or returns null if it cannot be computed exactly. */
+    private @Nullable Entry applyChanges(
+            AggregationCache.Key key, Entry stored, Difference.Changed changes, CachedSegment segment)
+            throws IOException {
+        StateKey state = segment.getState().getKey();
+        List<SegmentResult> results = Objects.requireNonNull(stored.results());
+        AggregatorTree removed = collectMatches(segment.withEarlierState(changes.earlier()), changes.listDocIds());
+        AggregatorTree added = collectMatches(segment, changes.updatedDocIds());
+        if (removed == null && added == null) {
+            // A document that was updated twice may have matched at a tick in between.
+            boolean continuous = changes.earlier().equals(segment.getState());
+            Entry entry = continuous
+                    ? new Entry(stored.firstState(), state, stored.matchCount(), results, stored.previous())
+                    : stored.createSuccessor(state, stored.matchCount(), results);
+            cache.putEntry(key, entry);
+            return entry;
+        }
+        results = removed == null ? results : removed.subtractFrom(results);
+        if (results == null) {
+            return null;
+        }
+        int matchCount = stored.matchCount() - (removed == null ? 0 : (int) removed.getDocCount());
+        if (added != null) {
+            added.addResults(results, matchCount);
+            results = added.saveResults();
+            matchCount = (int) added.getDocCount();
+        }
+        Entry entry = stored.createSuccessor(state, matchCount, results);
+        cache.putEntry(
+                key,
+                added == null || isReusable(results, matchCount)
+                        ? entry
+                        : new Entry(state, state, matchCount, null, null));
+        return entry;
+    }
+
+    private boolean isReusable(List<SegmentResult> results, int matchCount) {
+        return keySources.hasReusableKeys()
+                && SegmentResult.sumHeapBytes(results) <= (long) matchCount * MAX_CACHED_BYTES_PER_MATCH;
+    }
+
+    /** Returns null if none of the ascending {@code docIds}, which may be deleted, matches the query. */
+    private @Nullable AggregatorTree collectMatches(CachedSegment segment, int[] docIds) throws IOException {
+        if (docIds.length == 0) {
+            return null;
+        }
         CachedSegment.BatchFilter filter = keySources.context.openFilter(query, segment);
-        AggregatorTree deleted = null;
-        for (int start = 0; start < deletions.length; start += block.length) {
-            int length = Math.min(block.length, deletions.length - start);
-            System.arraycopy(deletions, start, block, 0, length);
+        AggregatorTree matches = null;
+        for (int start = 0; start < docIds.length; start += block.length) {
+            int length = Math.min(block.length, docIds.length - start);
+            System.arraycopy(docIds, start, block, 0, length);
             int matchCount = filter.retainDocuments(block, length);
             if (matchCount > 0) {
-                deleted = deleted == null ? totals.createEmptyCopy() : deleted;
-                deleted.collectBlock(segment, block, matchCount);
+                matches = matches == null ? totals.createEmptyCopy() : matches;
+                matches.collectBlock(segment, block, matchCount);
             }
         }
-        if (deleted != null) {
-            deleted.finishSegment();
+        if (matches != null) {
+            matches.finishSegment();
         }
-        return deleted;
+        return matches;
     }
 
     public Query getQuery() {
@@ -250,12 +289,10 @@ public final class AggregationPass {
             List<SegmentResult> results = tree.saveResults();
             int matchCount = (int) tree.getDocCount();
             totals.addResults(results, matchCount);
-            boolean reusable = keySources.hasReusableKeys()
-                    && SegmentResult.sumHeapBytes(results) <= (long) matchCount * MAX_CACHED_BYTES_PER_MATCH;
-            int deletedCount = segment.getReader().numDeletedDocs();
-            cache.getDeletionLog(entryKey, segment).addState(segment);
+            StateKey state = segment.getState().getKey();
             cache.putEntry(
-                    entryKey, new Entry(deletedCount, deletedCount, matchCount, reusable ? results : null, null));
+                    entryKey,
+                    new Entry(state, state, matchCount, isReusable(results, matchCount) ? results : null, null));
         }
     }
 }
