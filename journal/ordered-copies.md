@@ -131,5 +131,4 @@ A fold copies 92 bytes per row for every 0.02 updates, so its floor is 0.46 µs 
 
 ## The classes
 
-[rows/](ordered-copies/rows/) and [rows-test/](ordered-copies/rows-test/) are the package `dev.tidemark.index.rows`. Copied into the `index` module, they pass its lint
-and their 33 seeded cases. Each of five injected faults failed some, among them reading the version number before the values. The fences have run only on x86.
+They are the package `dev.tidemark.index.rows`, with 33 seeded test cases; [access-paths.md](access-paths.md) describes their use. Each of five injected faults failed some, among them reading the version number before the values. The fences have run only on x86.

@@ -14,7 +14,10 @@ if [[ $1 == build ]]; then
     [[ -f $output_directory/lib/$name-$version.jar ]] ||
       mvn -q dependency:copy -Dartifact="$artifact" -DoutputDirectory="$output_directory/lib"
   done
-  javac --add-modules jdk.incubator.vector -cp "$libraries" -d "$output_directory/classes" ../../index/src/main/java/dev/tidemark/index/rows/*.java experiment/*.java
+  # The row classes as they were measured.
+  git -C ../.. archive e793b852:journal/ordered-copies rows | tar -x -C "$output_directory"
+  javac --add-modules jdk.incubator.vector -cp "$libraries" -d "$output_directory/classes" \
+    "$output_directory"/rows/*.java experiment/*.java
   javac -cp "$output_directory/classes:$libraries" -d "$output_directory/pages" copy-on-write/*.java
   exit
 fi

@@ -96,6 +96,8 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         .reportSearchDelay(scheduler.getReadQueue()::getRecentDelayMicros));
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
         searchService = ShardSearchService.start(context, this, scheduler.getReadQueue());
+        searchService.getPathService().openProfileFile(new FileDisk(directory));
+        storage.addDerivedIndex(searchService.getPathService().getManager());
         storage.setSegmentWarmer(searchService::warmSegments);
         diskExecutor.execute(() -> {
             try {

@@ -24,10 +24,10 @@ public final class SearchSettings {
     /** Bytes of documents and aggregations that one read returns. */
     public static final Setting<Long> MAX_FETCH_BYTES = Setting.ofBytes("search.max_fetch_bytes", "50mb");
 
-    /** The share of the heap for copies of the doc values that searches use often. */
+    /** The share of the heap for cached responses and aggregations, and the undo sets of access paths. */
     public static final Setting<Double> CACHE_RATIO = Pool.SEARCH_CACHE.createSetting("search.cache_ratio");
 
-    /** The share of the memory outside the heap for copies of the postings that searches use often. */
+    /** The share of the memory outside the heap for access paths. */
     public static final Setting<Double> POSTINGS_CACHE_RATIO = Setting.ofRatio("search.postings_cache_ratio", 0.25);
 
     private SearchSettings() {}

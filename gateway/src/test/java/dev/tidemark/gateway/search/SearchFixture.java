@@ -34,6 +34,8 @@ import dev.tidemark.gateway.read.RoundLimits;
 import dev.tidemark.index.IndexRole;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
+import dev.tidemark.index.paths.AccessPathManager;
+import dev.tidemark.index.paths.PathKey;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.search.ShardSearchService;
 import dev.tidemark.index.store.ShardStorage;
@@ -41,6 +43,7 @@ import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.mapping.Layouts;
+import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.shard.PointInTimeRequest;
 import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.simulator.SimulatedNetwork;
@@ -77,6 +80,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.IndexSearcher;
@@ -131,15 +135,6 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
             throws IOException {
         layout = Layouts.parseLayout(parseJson(definition), null, Settings.DEFAULTS);
         Random random = new Random(segmentSeed);
-        for (int shardNumber = 0; shardNumber < layout.shardCount(); shardNumber++) {
-            HashRange range = HashRange.ofShard(shardNumber, layout.shardCount());
-            searchers.add(buildShard(
-                    shardNumber,
-                    puts.stream()
-                            .filter(put -> range.contains(HashRange.hashId(put.id())))
-                            .toList(),
-                    random));
-        }
         Topology topology = new Topology(
                 "eu", List.of(new NodeSpec("eu-1", "eu", List.of(Role.values()), "127.0.0.1", 1, 2, 3, Map.of())));
         Generation generation = new Generation(
@@ -167,10 +162,32 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         metrics = context.metrics();
         service = ShardSearchService.start(
                 context, this, IndexRole.createScheduler(context).getReadQueue());
+        forceAccessPaths();
+        for (int shardNumber = 0; shardNumber < layout.shardCount(); shardNumber++) {
+            HashRange range = HashRange.ofShard(shardNumber, layout.shardCount());
+            searchers.add(buildShard(
+                    shardNumber,
+                    puts.stream()
+                            .filter(put -> range.contains(HashRange.hashId(put.id())))
+                            .toList(),
+                    random));
+        }
+        service.getPathService().getManager().runMaintenance();
         operations = new ReadOperations(context, this, task -> {
             workerTaskCount.incrementAndGet();
             task.run();
         });
+    }
+
+    /** A test sends too few searches to pay for any path. */
+    private void forceAccessPaths() {
+        service.getPathService()
+                .getManager()
+                .addCredits(Schema.of(layout).getFields().stream()
+                        .flatMap(field -> Stream.of(PathKey.Kind.FIELD, PathKey.Kind.GROUPED, PathKey.Kind.ORDERED)
+                                .map(kind ->
+                                        new AccessPathManager.PathCredit(1, new PathKey(kind, field.getName()), 1e18)))
+                        .toList());
     }
 
     /** Adds generation 2 to the catalog. This region still serves generation 1, and another one {@code otherRegionGeneration}. */
@@ -213,8 +230,10 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     /** Backfills the first records into a few segments, and leaves the last ones, and their deletions, in memory. */
     private IndexSearcher buildShard(int shardNumber, List<Put> puts, Random random) throws IOException {
-        ShardStorage storage = new LuceneNodeStorage(directory, IndexMetrics.registerMeters(new SimpleMeterRegistry()))
-                .openShard(new ShardId(1, 1, shardNumber), layout, _ -> {});
+        LuceneNodeStorage node =
+                new LuceneNodeStorage(directory, IndexMetrics.registerMeters(new SimpleMeterRegistry()));
+        node.addDerivedIndex(service.getPathService().getManager());
+        ShardStorage storage = node.openShard(new ShardId(1, 1, shardNumber), layout, _ -> {});
         storages.add(storage);
         storage.loadCommits();
         ShardWriter writer = storage.openWriter(null);

@@ -28,7 +28,7 @@ public final class Column {
     /** Whether the last of {@code samples} exceeds the first. */
     private final boolean rising;
 
-    public Column(FieldCodec codec, WordReader words, int maxDoc, boolean dense, long[] samples) {
+    Column(FieldCodec codec, WordReader words, int maxDoc, boolean dense, long[] samples) {
         this.codec = codec;
         this.words = words;
         this.maxDoc = maxDoc;
@@ -62,7 +62,7 @@ public final class Column {
     }
 
     /** Returns the {@code samples} of a field that is dense and monotonic. */
-    public static long[] readSamples(PackedField field, WordReader words, int maxDoc) {
+    static long[] readSamples(PackedField field, WordReader words, int maxDoc) {
         int sampleShift = computeSampleShift(maxDoc);
         long[] samples = new long[field.bitCount() < Long.SIZE - 1 ? (maxDoc >> sampleShift) + 2 : 0];
         Arrays.setAll(

@@ -47,7 +47,7 @@ public final class FieldCodec {
     }
 
     /** For values that never change. {@code field} must fit the code {@code maximum - minimum + 1}. */
-    public static FieldCodec createFixed(PackedField field, long minimum, long maximum) {
+    static FieldCodec createFixed(PackedField field, long minimum, long maximum) {
         return new FieldCodec(field, minimum - 1, minimum, maximum, minimum, maximum, Outliers.NONE);
     }
 
@@ -68,6 +68,16 @@ public final class FieldCodec {
     /** Returns the codec of a later tick, with the same codes. */
     FieldCodec createNext(long newMinimum, long newMaximum, Outliers newOutliers) {
         return new FieldCodec(field, base, minCodedValue, maxCodedValue, newMinimum, newMaximum, newOutliers);
+    }
+
+    /** Returns the codec after {@code columnCount} columns have been inserted before this field's. */
+    FieldCodec shiftColumn(int columnCount) {
+        PackedField shifted = new PackedField(field.columnIndex() + columnCount, field.shift(), field.bitCount());
+        return new FieldCodec(shifted, base, minCodedValue, maxCodedValue, minimum, maximum, outliers);
+    }
+
+    Outliers getOutliers() {
+        return outliers;
     }
 
     public PackedField getField() {

@@ -4,6 +4,7 @@ import dev.tidemark.index.rows.GroupedCopy;
 import dev.tidemark.index.rows.OrderedCopy;
 import dev.tidemark.index.rows.RowTable;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The packed rows of one segment at one tick, and their copies. It may be read only under a lease. Immutable. */
@@ -14,16 +15,19 @@ public final class PathVersion {
 
     private final RowTable.Version rows;
     private final Map<String, Column> columns;
+    private final Set<String> updatedFieldNames;
     private final Map<String, GroupedCopy.Version> groupedCopies;
     private final Map<String, OrderedCopy.Version> orderedCopies;
 
     PathVersion(
             RowTable.Version rows,
             Map<String, Column> columns,
+            Set<String> updatedFieldNames,
             Map<String, GroupedCopy.Version> groupedCopies,
             Map<String, OrderedCopy.Version> orderedCopies) {
         this.rows = rows;
         this.columns = columns;
+        this.updatedFieldNames = updatedFieldNames;
         this.groupedCopies = groupedCopies;
         this.orderedCopies = orderedCopies;
     }
@@ -40,6 +44,12 @@ public final class PathVersion {
 
     public @Nullable Column findColumn(String fieldName) {
         return columns.get(fieldName);
+    }
+
+    /** Returns null unless every document has its stored value, which makes the column valid for any state without updates of it. */
+    @Nullable
+    Column findUnchangedColumn(String fieldName) {
+        return updatedFieldNames.contains(fieldName) ? null : columns.get(fieldName);
     }
 
     public @Nullable FieldCodec findCodec(String fieldName) {

@@ -9,32 +9,31 @@ import java.util.Map;
  * a row that was deleted when the copy was built must not become live. Not thread-safe.
  */
 public final class GroupedCopy {
-    private static final int MAX_KEY_BITS = 24;
+    public static final int MAX_KEY_BITS = 30;
 
     private final SlotTable table;
 
-    /** The first slot of each code, and then the number of slots. */
-    private final NativeArray groupStarts;
+    private final GroupDirectory groups;
 
     private Version version;
 
     /** The copy at one tick. Thread-safe. */
     public static final class Version {
         private final SlotTable.Version slots;
-        private final NativeArray groupStarts;
+        private final GroupDirectory groups;
 
-        private Version(SlotTable.Version slots, NativeArray groupStarts) {
+        private Version(SlotTable.Version slots, GroupDirectory groups) {
             this.slots = slots;
-            this.groupStarts = groupStarts;
+            this.groups = groups;
         }
 
         public SlotTable.Version getSlots() {
             return slots;
         }
 
-        /** Returns the first slot of the rows with {@code code}. They end at the first slot of {@code code + 1}. */
-        public int getStartSlot(int code) {
-            return (int) groupStarts.getValue(code);
+        /** Returns the first slot of the rows with at least {@code key}. Those with {@code key} end at the first slot of {@code key + 1}. */
+        public int getStartSlot(int key) {
+            return groups.findStartSlot(key);
         }
     }
 
@@ -45,25 +44,24 @@ public final class GroupedCopy {
      * @param allocator returns zeroed memory
      */
     public GroupedCopy(
-            RowTable.Version rows, PackedField keyField, Map<Integer, Integer> wordBytes, SegmentAllocator allocator) {
-        if (keyField.bitCount() > MAX_KEY_BITS) {
+            RowTable.Version rows, RowKey rowKey, Map<Integer, Integer> wordBytes, SegmentAllocator allocator) {
+        if (rowKey.bitCount() > MAX_KEY_BITS) {
             throw new IllegalArgumentException(
-                    "the bitCount of keyField must be at most " + MAX_KEY_BITS + ", got " + keyField.bitCount());
+                    "the bitCount of rowKey must be at most " + MAX_KEY_BITS + ", got " + rowKey.bitCount());
         }
-        int codeCount = 1 << keyField.bitCount();
-        groupStarts = new NativeArray(codeCount + 1, Integer.BYTES, allocator);
         try (Arena sortArena = Arena.ofConfined()) {
-            SortedKeys keys = new SortedKeys(rows, keyField, sortArena);
+            SortedKeys keys = new SortedKeys(rows, rowKey, sortArena);
             table = new SlotTable(rows.rowCount(), keys.getCount(), wordBytes, allocator);
             table.initializeSlots(rows, keys, 0, keys.getCount(), 0);
-            for (int code = 0, rank = 0; code <= codeCount; code++) {
-                while (rank < keys.getCount() && SortedKeys.decodeCode(keys.getKey(rank)) < code) {
-                    rank++;
-                }
-                groupStarts.setValue(code, rank);
-            }
+            groups = new GroupDirectory(keys, allocator);
         }
-        version = new Version(table.publishVersion(), groupStarts);
+        version = new Version(table.publishVersion(), groups);
+    }
+
+    /** Returns an upper bound of the bytes that the constructor takes from its allocator. */
+    public static long computeMaxBytes(int rowCount, RowKey rowKey, Map<Integer, Integer> wordBytes) {
+        return SlotTable.computeBytes(rowCount, rowCount, wordBytes)
+                + Long.BYTES * Math.min(rowCount, 1L << rowKey.bitCount());
     }
 
     public Version getVersion() {
@@ -78,6 +76,6 @@ public final class GroupedCopy {
                 table.updateRow((int) slots[i], changes, i);
             }
         }
-        version = new Version(table.publishVersion(), groupStarts);
+        version = new Version(table.publishVersion(), groups);
     }
 }

@@ -46,20 +46,29 @@ public final class OrderedCopy {
                     "wordBytes must include the column of " + keyField + ", got " + wordBytes);
         }
         this.keyField = keyField;
-        // One block may be unpaired, and a split adds one before its neighbors are merged.
-        int maxBlockCount = 2 * (rows.rowCount() / MAX_MERGED_ROW_COUNT) + 2;
+        int maxBlockCount = computeMaxBlockCount(rows.rowCount());
         int slotCount = Math.multiplyExact(maxBlockCount, BLOCK_SIZE);
         table = new SlotTable(rows.rowCount(), slotCount, wordBytes, allocator);
         blocks = new BlockList(maxBlockCount);
         occupancy = new long[slotCount / Long.SIZE];
         try (Arena sortArena = Arena.ofConfined()) {
-            SortedKeys keys = new SortedKeys(rows, keyField, sortArena);
+            SortedKeys keys = new SortedKeys(rows, new RowKey(keyField), sortArena);
             int rank = 0;
             do {
                 rank += appendInitialBlock(rows, keys, rank);
             } while (rank < keys.getCount());
         }
         version = new Version(table.publishVersion(), blocks.getDirectory());
+    }
+
+    /** Returns the bytes that the constructor takes from its allocator. */
+    public static long computeMaxBytes(int rowCount, Map<Integer, Integer> wordBytes) {
+        return SlotTable.computeBytes(rowCount, computeMaxBlockCount(rowCount) * BLOCK_SIZE, wordBytes);
+    }
+
+    /** One block may be unpaired, and a split adds one before its neighbors are merged. */
+    private static int computeMaxBlockCount(int rowCount) {
+        return 2 * (rowCount / MAX_MERGED_ROW_COUNT) + 2;
     }
 
     public Version getVersion() {

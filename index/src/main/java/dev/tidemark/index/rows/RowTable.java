@@ -1,5 +1,6 @@
 package dev.tidemark.index.rows;
 
+import java.io.IOException;
 import java.lang.foreign.SegmentAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,12 +8,15 @@ import java.util.List;
 
 /** The packed rows of one segment, by doc id. A row has one word in each column. Not thread-safe. */
 public final class RowTable {
+    public static final int BATCH_SIZE = 1024;
+
     /** The rows at one tick. Thread-safe. */
     public record Version(int rowCount, List<ColumnVersion> columns) {}
 
     /** The initial rows. It is called column by column, with ascending doc ids. */
     public interface WordSource {
-        long computeWord(int columnIndex, int docId);
+        /** Sets the words of the {@code count} documents from {@code start}, at most {@link #BATCH_SIZE}. {@code words} is zeroed. */
+        void fillWords(int columnIndex, int start, int count, long[] words) throws IOException;
     }
 
     private record Write(int docId, PackedField field, long code) {}
@@ -23,12 +27,19 @@ public final class RowTable {
     private Version version;
 
     /** Each of {@code wordBytes} is 4 or 8. {@code allocator} must return zeroed memory. */
-    public RowTable(int rowCount, List<Integer> wordBytes, WordSource source, SegmentAllocator allocator) {
+    public RowTable(int rowCount, List<Integer> wordBytes, WordSource source, SegmentAllocator allocator)
+            throws IOException {
+        long[] words = new long[BATCH_SIZE];
         this.rowCount = rowCount;
         for (int columnIndex = 0; columnIndex < wordBytes.size(); columnIndex++) {
             VersionedColumn column = new VersionedColumn(rowCount, wordBytes.get(columnIndex), allocator);
-            for (int docId = 0; docId < rowCount; docId++) {
-                column.initializeValue(docId, source.computeWord(columnIndex, docId));
+            for (int start = 0; start < rowCount; start += BATCH_SIZE) {
+                int count = Math.min(BATCH_SIZE, rowCount - start);
+                Arrays.fill(words, 0);
+                source.fillWords(columnIndex, start, count, words);
+                for (int i = 0; i < count; i++) {
+                    column.initializeValue(start + i, words[i]);
+                }
             }
             columns.add(column);
         }
@@ -42,6 +53,12 @@ public final class RowTable {
 
     public Version getVersion() {
         return version;
+    }
+
+    /** Takes over the columns of {@code other}, which has the same rows. Neither table has unpublished writes. */
+    public void appendColumns(RowTable other) {
+        columns.addAll(other.columns);
+        version = publishColumns();
     }
 
     /** Ends a tick. Each copy must receive every result after the version that it was built from, in order. */

@@ -1,5 +1,6 @@
 package dev.tidemark.index.rows;
 
+import dev.tidemark.index.runtime.CpuScheduler;
 import java.lang.foreign.SegmentAllocator;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,11 +38,18 @@ public final class SlotTable {
         slotsByDocId = new NativeArray(rowCount, Integer.BYTES, allocator);
     }
 
+    static long computeBytes(int rowCount, int slotCount, Map<Integer, Integer> wordBytes) {
+        long slotBytes = Integer.BYTES
+                + wordBytes.values().stream().mapToLong(Integer::longValue).sum();
+        return slotBytes * slotCount + (long) Integer.BYTES * rowCount;
+    }
+
     /** Copies the {@code count} rows from {@code startRank} of {@code keys} to the slots from {@code startSlot}. */
     void initializeSlots(RowTable.Version rows, SortedKeys keys, int startRank, int count, int startSlot) {
         int[] batch = new int[BATCH_SIZE];
         long[] words = new long[BATCH_SIZE];
         for (int offset = 0; offset < count; offset += BATCH_SIZE) {
+            CpuScheduler.yieldCpu();
             int length = Math.min(BATCH_SIZE, count - offset);
             for (int i = 0; i < length; i++) {
                 batch[i] = SortedKeys.decodeDocId(keys.getKey(startRank + offset + i));

@@ -10,9 +10,11 @@ import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.core.settings.SearchSettings;
+import dev.tidemark.index.paths.AccessPathManager;
+import dev.tidemark.index.paths.AccessPathService;
+import dev.tidemark.index.paths.CopyLeases;
 import dev.tidemark.index.runtime.ReadQueue;
 import dev.tidemark.index.search.aggregation.AggregationCache;
-import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
@@ -29,8 +31,8 @@ import dev.tidemark.query.SearchLimits;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -41,8 +43,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -57,6 +58,10 @@ import org.slf4j.LoggerFactory;
 public final class ShardSearchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardSearchService.class);
     private static final int CLOSE_TIMEOUT_SECONDS = 10;
+    private static final int SEARCHES_PER_DISTANCE_SAMPLE = 16;
+
+    /** Keeps the paths of the ticks at the read point, whatever {@code search.cache_ratio} is. */
+    private static final long MIN_UNDO_BYTES = 16 << 20;
 
     private final RoleContext context;
     private final PinnedViews shardViews;
@@ -64,16 +69,13 @@ public final class ShardSearchService implements AutoCloseable {
     private final LargeReadPermits largeFetchPermits;
     private final ReadQueue readQueue;
 
-    /** Searches are several times more expensive until a field is copied, so a busy node recovers fastest with many builds. */
-    private final ExecutorService cacheBuilder = Executors.newFixedThreadPool(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
-            Thread.ofPlatform().name("search-cache").daemon().factory());
-
+    private final AccessPathService pathService;
     private final SegmentCache cache;
     private final AggregationCache aggregationCache;
     private final ResponseCache responseCache;
     private final Set<ActiveSearch> activeSearches = ConcurrentHashMap.newKeySet();
     private final Timer executionTimer;
+    private final DistributionSummary readerDistance;
     private final Counter rejectionCounter;
 
     private record ActiveSearch(String gatewayNode, long searchId, SearchDeadline deadline) {}
@@ -94,15 +96,14 @@ public final class ShardSearchService implements AutoCloseable {
         long cacheBytes = heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO);
         long aggregationCacheBytes = cacheBytes / 8;
         long responseCacheBytes = cacheBytes / 32;
-        cache = new SegmentCache(
-                cacheBytes - aggregationCacheBytes - responseCacheBytes,
-                (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.POSTINGS_CACHE_RATIO)),
-                cacheBuilder,
-                context.loop()::getNanoTime);
-        Gauge.builder("tidemark.search.cache.bytes", cache, SegmentCache::getUsedHeapBytes)
-                .register(context.metrics());
-        Gauge.builder("tidemark.search.postings.cache.bytes", cache, SegmentCache::getUsedNativeBytes)
-                .register(context.metrics());
+        long pathBytes =
+                (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.POSTINGS_CACHE_RATIO));
+        pathService = new AccessPathService(
+                new AccessPathManager.Limits(pathBytes, Math.max(MIN_UNDO_BYTES, cacheBytes / 2)),
+                this::handleBuildFailure);
+        cache = new SegmentCache(pathService.getManager());
+        cache.getPaths().registerMeters(context.metrics());
+        readerDistance = context.metrics().summary("tidemark.search.reader.distance.ticks");
         aggregationCache = new AggregationCache(aggregationCacheBytes);
         FunctionCounter.builder(
                         "tidemark.search.aggregation.cache.hits", aggregationCache, AggregationCache::getHitCount)
@@ -147,10 +148,14 @@ public final class ShardSearchService implements AutoCloseable {
         }
     }
 
-    /** See {@link SegmentCache#warmSegments}. */
+    public AccessPathService getPathService() {
+        return pathService;
+    }
+
+    /** See {@link SegmentCache#warmLengths}. */
     public void warmSegments(ShardId shard, List<LeafReader> segments) {
         try {
-            cache.warmSegments(shard.indexId(), segments);
+            cache.warmLengths(segments);
         } catch (IOException | RuntimeException | InternalError e) {
             handleBuildFailure(shard, e);
         }
@@ -194,6 +199,12 @@ public final class ShardSearchService implements AutoCloseable {
             SearchDeadline deadline,
             FetchBudget budget) {
         List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
+        if (ThreadLocalRandom.current().nextInt(SEARCHES_PER_DISTANCE_SAMPLE) == 0) {
+            readerDistance.record((double) segments.stream()
+                    .mapToLong(segment -> segment.data().getTickDistance())
+                    .max()
+                    .orElse(0));
+        }
         List<Segment> firstSegments = Segment.listFirstSegments(segments);
         long[] readerIds = new long[firstSegments.size()];
         Arrays.setAll(readerIds, i -> firstSegments.get(i).data().getShard().getReaderId());
@@ -358,13 +369,10 @@ public final class ShardSearchService implements AutoCloseable {
         try {
             if (!readQueue.close(Duration.ofSeconds(CLOSE_TIMEOUT_SECONDS))) {
                 activeSearches.forEach(search -> search.deadline().cancel());
-            } else {
-                // Each build releases its segment, and no search is left to submit another.
-                cacheBuilder.shutdown();
-                cacheBuilder.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        pathService.close();
     }
 }

@@ -6,8 +6,18 @@ import java.io.IOException;
 
 /** A structure that follows one segment's changes and only makes searches faster. One thread at a time calls it. */
 public interface DerivedIndex<V> extends Closeable {
-    /** Names a derived index's versions in {@link SegmentState#findVersion}. */
-    record Key<V>(Class<V> versionClass) {}
+    /** Names a derived index's versions in {@link SegmentState#findVersion}. It equals only itself. */
+    final class Key<V> {
+        private final Class<V> versionClass;
+
+        public Key(Class<V> versionClass) {
+            this.versionClass = versionClass;
+        }
+
+        Class<V> getVersionClass() {
+            return versionClass;
+        }
+    }
 
     interface Factory<V> {
         Key<V> getKey();

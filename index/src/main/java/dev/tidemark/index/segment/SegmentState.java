@@ -17,6 +17,7 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One segment at one tick. Only the versions of its derived indexes come and go. Thread-safe. */
@@ -118,6 +119,16 @@ public final class SegmentState {
         return reader;
     }
 
+    /** Keeps {@link #getReader} open until the result is closed, for a caller without a snapshot. Returns null if it is closed already. */
+    public @Nullable Closeable tryAcquireFiles() throws IOException {
+        Closeable updateFiles = updates == null ? () -> {} : updates.tryAcquireFiles();
+        if (updateFiles == null || !content.getBaseReader().tryIncRef()) {
+            IOUtils.close(updateFiles);
+            return null;
+        }
+        return () -> IOUtils.close(updateFiles, content.getBaseReader()::decRef);
+    }
+
     public int getLiveCount() {
         return liveCount;
     }
@@ -213,7 +224,7 @@ public final class SegmentState {
 
     /** Returns null if the derived index has no version for this state, or if that has expired. */
     public <V> @Nullable V findVersion(DerivedIndex.Key<V> indexKey) {
-        return indexKey.versionClass().cast(versions.get(indexKey));
+        return indexKey.getVersionClass().cast(versions.get(indexKey));
     }
 
     public <V> void putVersion(DerivedIndex.Key<V> indexKey, V version) {

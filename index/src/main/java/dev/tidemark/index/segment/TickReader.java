@@ -81,7 +81,7 @@ final class TickReader extends FilterLeafReader {
 
     @Override
     public @Nullable CacheHelper getCoreCacheHelper() {
-        return in.getCoreCacheHelper();
+        return null;
     }
 
     @Override

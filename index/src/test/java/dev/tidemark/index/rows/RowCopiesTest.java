@@ -2,6 +2,7 @@ package dev.tidemark.index.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,7 +38,7 @@ class RowCopiesTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void matchesSortedRowsAtEveryTick(int seed) {
+    void matchesSortedRowsAtEveryTick(int seed) throws IOException {
         Random random = new Random(seed);
         int rowCount = List.of(0, 1, 449, 513, 897, 2000, 5000).get(seed % 7);
         RowTable table = createTable(rowCount, random);
@@ -55,7 +56,8 @@ class RowCopiesTest {
 
         // The copies are built from an old version and catch up, as after a build in the background.
         int startTick = random.nextInt(10);
-        GroupedCopy grouped = new GroupedCopy(tableVersions.get(startTick), GROUP, WORD_BYTES, Arena.ofAuto());
+        GroupedCopy grouped =
+                new GroupedCopy(tableVersions.get(startTick), new RowKey(GROUP), WORD_BYTES, Arena.ofAuto());
         OrderedCopy ordered = new OrderedCopy(tableVersions.get(startTick), VALUE, WORD_BYTES, Arena.ofAuto());
         List<GroupedCopy.Version> groupedVersions = new ArrayList<>();
         List<OrderedCopy.Version> orderedVersions = new ArrayList<>();
@@ -71,16 +73,19 @@ class RowCopiesTest {
         }
     }
 
-    private RowTable createTable(int rowCount, Random random) {
+    private RowTable createTable(int rowCount, Random random) throws IOException {
         for (int docId = 0; docId < rowCount; docId++) {
             model.add(new Row(docId, random.nextInt(8), random.nextInt(3), random.nextInt(50) > 0));
         }
         return new RowTable(
                 rowCount,
                 List.of(Long.BYTES, Integer.BYTES),
-                (columnIndex, docId) -> {
-                    Row row = model.get(docId);
-                    return columnIndex == 0 ? GROUP.replaceCode(row.isLive() ? 1 : 0, row.group()) : row.value();
+                (columnIndex, start, count, words) -> {
+                    for (int i = 0; i < count; i++) {
+                        Row row = model.get(start + i);
+                        words[i] =
+                                columnIndex == 0 ? GROUP.replaceCode(row.isLive() ? 1 : 0, row.group()) : row.value();
+                    }
                 },
                 Arena.ofAuto());
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.index.paths.AccessPathManager;
+import dev.tidemark.index.paths.ForcedPaths;
+import dev.tidemark.index.paths.PathHandle;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.SegmentCache;
@@ -14,8 +17,12 @@ import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.SortParser;
 import dev.tidemark.index.search.sort.TopHitsCollector;
+import dev.tidemark.index.segment.DerivedIndex;
+import dev.tidemark.index.segment.SegmentState;
+import dev.tidemark.index.segment.TickChanges;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.protocol.shard.ShardSearchResponse;
 import dev.tidemark.query.SearchDefinition;
 import dev.tidemark.query.dsl.QueryParser;
@@ -66,24 +73,24 @@ class ExecutorEquivalenceTest {
             if (tick % 7 == 6) {
                 shards.mergeShard(tick % 2, 2);
             }
-            ticks.add(shards.openViews());
+            ticks.add(openViews());
             if (ticks.size() > 3) {
                 ticks.removeFirst().forEach(ShardView::close);
             }
             for (int i = 0; i < SEARCH_COUNT / 25; i++) {
                 checkSearch(searches.pickElement(ticks).subList(0, Math.min(3, 1 + random.nextInt(5))));
-                assertThat(Math.max(smallCache.getUsedHeapBytes(), smallCache.getUsedNativeBytes()))
-                        .isLessThanOrEqualTo(SMALL_CACHE_BYTES);
+                assertThat(smallCache.getPaths().getUsedBytes()).isLessThanOrEqualTo(SMALL_CACHE_BYTES);
             }
             nanoTime += Duration.ofSeconds(20).toNanos();
         }
         assertThat(roundedScoreCount).isLessThan(scoreCount / 1000);
-        assertThat(smallCache.getUsedHeapBytes()).isPositive().isLessThan(largeCache.getUsedHeapBytes());
+        assertThat(smallCache.getPaths().getUsedBytes())
+                .isPositive()
+                .isLessThan(largeCache.getPaths().getUsedBytes());
         ticks.forEach(views -> views.forEach(ShardView::close));
         shards.closeWriters();
         for (SegmentCache cache : List.of(smallCache, largeCache)) {
-            assertThat(cache.getUsedHeapBytes()).isZero();
-            assertThat(cache.getUsedNativeBytes()).isZero();
+            assertThat(cache.getPaths().getUsedBytes()).isZero();
         }
     }
 
@@ -92,7 +99,7 @@ class ExecutorEquivalenceTest {
         shards.applyWrites(50_000);
         shards.mergeShard(0, 1);
         shards.applyWrites(4000);
-        List<ShardView> views = shards.openViews();
+        List<ShardView> views = openViews();
         for (int i = 0; i < SEARCH_COUNT / 5; i++) {
             checkSearch(views.subList(0, 1 + random.nextInt(3)));
         }
@@ -105,7 +112,7 @@ class ExecutorEquivalenceTest {
         shards.applyWrites(6000);
         shards.mergeShard(0, 1);
         shards.applyWrites(1500);
-        List<ShardView> views = shards.openViews();
+        List<ShardView> views = openViews();
         for (String query : List.of("'match_all': {}", "'range': {'created': {'gte': 10333, 'lt': 11777}}")) {
             for (String parameters : List.of(
                     "'fixed_interval': '70ms'",
@@ -125,7 +132,38 @@ class ExecutorEquivalenceTest {
     }
 
     private SegmentCache createCache(long maxBytes) {
-        return new SegmentCache(maxBytes, maxBytes, Runnable::run, () -> nanoTime);
+        AccessPathManager paths = ForcedPaths.createManager(maxBytes, () -> nanoTime);
+        List<String> fieldNames = List.of(
+                "brand",
+                "tags",
+                "seller",
+                "price",
+                "sizes",
+                "created",
+                "location",
+                StoredDocuments.CONTENT_SEQ_NO_FIELD);
+        ForcedPaths.forcePaths(paths, 1, fieldNames, _ -> true);
+        return new SegmentCache(paths);
+    }
+
+    /** Builds the paths of each segment anew, and frees them with its view. */
+    private List<ShardView> openViews() throws IOException {
+        List<ShardView> views = shards.openViews();
+        for (AccessPathManager manager : List.of(smallCache.getPaths(), largeCache.getPaths())) {
+            for (Segment segment : RandomShards.listSegments(views.subList(0, 2), disabledCache)) {
+                SegmentState state = segment.data().getState();
+                DerivedIndex<PathHandle> paths =
+                        manager.buildIndex(segment.view().getShard(), state);
+                state.putVersion(manager.getKey(), paths.applyChanges(state, TickChanges.EMPTY));
+                segment.view()
+                        .getSearcher()
+                        .getIndexReader()
+                        .getReaderCacheHelper()
+                        .addClosedListener(_ -> paths.close());
+            }
+            manager.runMaintenance();
+        }
+        return views;
     }
 
     private void checkSearch(List<ShardView> views) throws IOException {

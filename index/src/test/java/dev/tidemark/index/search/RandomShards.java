@@ -9,10 +9,11 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.memory.MemorySegment;
+import dev.tidemark.index.paths.CopyLeases;
 import dev.tidemark.index.postings.MixedPostingsCodec;
 import dev.tidemark.index.search.aggregation.AggregationCache;
-import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.SegmentCache;
+import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.Schema;
@@ -31,6 +32,8 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.MMapDirectory;
@@ -141,18 +144,29 @@ final class RandomShards implements AutoCloseable {
     List<ShardView> openViews() throws IOException {
         List<ShardView> views = new ArrayList<>();
         for (IndexWriter writer : writers) {
-            views.add(
-                    new View(new ShardId(1, 1, views.size()), LAYOUT, new IndexSearcher(DirectoryReader.open(writer))));
+            views.add(new View(new ShardId(1, 1, views.size()), LAYOUT, openSearcher(writer)));
         }
         views.add(new View(new ShardId(1, 1, views.size()), LAYOUT, new IndexSearcher(memory.openReader())));
         return views;
     }
 
-    /** Merges the second shard into a new segment. */
-    ShardView openMergedView() throws IOException {
-        applyWrites(20);
-        mergeShard(1, 1);
-        return new View(new ShardId(1, 2, 0), LAYOUT, new IndexSearcher(DirectoryReader.open(writers.get(1))));
+    /** Each leaf has one {@link SegmentState} for all searches, as in a snapshot. */
+    private static IndexSearcher openSearcher(IndexWriter writer) throws IOException {
+        DirectoryReader reader = DirectoryReader.open(writer);
+        LeafReader[] leaves = reader.leaves().stream()
+                .map(leaf -> SegmentState.resolveState(leaf.reader()).getReader())
+                .toArray(LeafReader[]::new);
+        return new IndexSearcher(new MultiReader(leaves) {
+            @Override
+            public CacheHelper getReaderCacheHelper() {
+                return reader.getReaderCacheHelper();
+            }
+
+            @Override
+            protected synchronized void doClose() throws IOException {
+                reader.close();
+            }
+        });
     }
 
     static List<Segment> listSegments(List<ShardView> views, SegmentCache cache) {

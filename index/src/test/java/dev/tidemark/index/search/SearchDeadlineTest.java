@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.index.paths.ForcedPaths;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.query.dsl.InterruptibleTerms;
@@ -106,7 +107,7 @@ class SearchDeadlineTest {
     @ParameterizedTest
     @MethodSource("listSlowQueries")
     void endsWithin100MillisecondsOfTheTimeout(String query) {
-        SegmentCache cache = new SegmentCache(0, 0, Runnable::run, () -> 0);
+        SegmentCache cache = new SegmentCache(ForcedPaths.createDisabledManager());
         String body = "{'query': %s, 'track_total_hits': true}".formatted(query);
         long elapsedNanos = 0;
         // The first rounds load and compile the parser, which does not check the deadline.

@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.memory.MemorySegment;
+import dev.tidemark.index.paths.ForcedPaths;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.Schema;
@@ -160,7 +161,7 @@ class UnmappedFieldCheckTest {
         return RandomShards.executeSearch(
                 search,
                 List.of(new View(new ShardId(1, 1, 0), layout, new IndexSearcher(reader))),
-                new SegmentCache(0, 0, Runnable::run, System::nanoTime),
+                new SegmentCache(ForcedPaths.createDisabledManager()),
                 new SearchDeadline(loop, RandomShards.LIMITS.timeout()));
     }
 }

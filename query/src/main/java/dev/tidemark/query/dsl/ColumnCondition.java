@@ -14,7 +14,7 @@ public sealed interface ColumnCondition permits NumericRange, NumericSet, GeoAre
 
     boolean containsValue(long value);
 
-    /** Returns pairs of an inclusive lowest and highest key of a {@code ValueIndex}, which cover all matching values. */
+    /** Returns pairs of an inclusive lowest and highest key, which cover all matching values. A point has the key of {@link GeoKeys}. */
     long[] listKeyRanges();
 
     /** Returns the equivalent query of Lucene, which also uses the field's points if it is {@code indexed}. */

@@ -2,24 +2,25 @@ package dev.tidemark.index.search.cache;
 
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.PathHandle;
 import dev.tidemark.index.paths.PathKey;
 import dev.tidemark.index.paths.PathVersion;
 import dev.tidemark.index.segment.Difference;
+import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntToLongFunction;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One segment at one tick. It reads a field from its cached copy if there is one, and else from the reader. Thread-safe.
+ * One segment at one tick. It reads a field from its access paths if it has any, and else from the reader. Thread-safe.
  */
 public final class CachedSegment {
     private final CachedShard shard;
@@ -30,10 +31,12 @@ public final class CachedSegment {
     /** Null if no document is deleted. */
     private final long @Nullable [] liveWords;
 
-    private final @Nullable MemoryReader memory;
+    private final boolean inMemory;
     private final int maxDoc;
     private final boolean sorted;
-    private final SegmentCache.@Nullable SegmentEntries entries;
+
+    /** Null if the segment can have no paths. Racing threads store valid handles. */
+    private volatile @Nullable PathHandle pathHandle;
 
     /** Opening the sources costs more cache misses than reading one, so the searches of a tick pass them on. */
     private final AtomicReference<@Nullable BinaryDocValues> idleSources = new AtomicReference<>();
@@ -44,16 +47,17 @@ public final class CachedSegment {
         int retainDocuments(int[] docIds, int count) throws IOException;
     }
 
-    CachedSegment(CachedShard shard, int index, LeafReaderContext leaf, SegmentCache.@Nullable SegmentEntries entries) {
+    CachedSegment(CachedShard shard, int index, LeafReaderContext leaf, boolean usesPaths) {
         this.shard = shard;
         this.index = index;
         this.leaf = leaf;
-        this.entries = entries;
+
         reader = leaf.reader();
-        memory = FilterLeafReader.unwrap(reader) instanceof MemoryReader unwrapped ? unwrapped : null;
         maxDoc = reader.maxDoc();
         state = SegmentState.resolveState(reader);
         liveWords = state.getLiveWords();
+        inMemory = state.getContent().isInMemory();
+        pathHandle = usesPaths && !inMemory ? shard.getPathHandle(state) : null;
         sorted = reader.getMetaData().sort() != null;
     }
 
@@ -61,7 +65,7 @@ public final class CachedSegment {
     public CachedSegment withEarlierState(SegmentState earlier) {
         return earlier.equals(state)
                 ? this
-                : new CachedSegment(shard, index, earlier.getReader().getContext(), entries);
+                : new CachedSegment(shard, index, earlier.getReader().getContext(), false);
     }
 
     /** Returns whether this is a result of {@link #withEarlierState}, instead of one of the shard's segments. */
@@ -95,7 +99,7 @@ public final class CachedSegment {
     }
 
     public boolean isInMemory() {
-        return memory != null;
+        return inMemory;
     }
 
     /** Returns whether the doc ids follow the index sort. Those of an in-memory segment do not. */
@@ -103,21 +107,17 @@ public final class CachedSegment {
         return sorted;
     }
 
-    /** Returns the copy of a numeric field's values, or of a keyword field's ordinals. */
-    public @Nullable Column findColumn(String fieldName) throws IOException {
-        if (state.hasUpdates(fieldName)) {
-            return null;
-        }
-        if (fieldName.equals(StoredDocuments.UPDATE_SEQ_NO_FIELD)) {
+    /** Returns the values of a numeric field, or the ordinals of a keyword field, if they are in memory. */
+    public @Nullable Column findColumn(String fieldName) {
+        if (fieldName.equals(StoredDocuments.UPDATE_SEQ_NO_FIELD) && !state.hasUpdates(fieldName)) {
             return findColumn(StoredDocuments.CONTENT_SEQ_NO_FIELD);
         }
-        if (memory != null) {
-            MemoryReader.DenseValues values = memory.findDenseValues(fieldName);
-            return values == null
-                    ? null
-                    : Column.wrapValues(values.values(), values.minimum(), values.maximum(), maxDoc);
+        PathHandle handle = findPathHandle();
+        if (handle != null) {
+            return handle.findColumn(state, fieldName);
         }
-        return shard.findCopy(this, fieldName, CopyKind.COLUMN) instanceof HeapColumn copy ? copy.column() : null;
+        MemoryReader.DenseValues values = state.findDenseValues(fieldName);
+        return values == null ? null : Column.wrapValues(values.values(), values.minimum(), values.maximum(), maxDoc);
     }
 
     /**
@@ -125,16 +125,31 @@ public final class CachedSegment {
      * combine the codecs of one result with the words of another.
      */
     public @Nullable PathVersion findPaths() {
-        return null;
+        PathHandle handle = findPathHandle();
+        return handle == null ? null : handle.findVersion();
     }
 
     /** Records that {@code path} has saved this search {@code savedNanos} in this segment, or would have. */
-    public void addCredit(PathKey path, long savedNanos) {}
+    public void addCredit(PathKey path, long savedNanos) {
+        PathHandle handle = findPathHandle();
+        if (handle != null) {
+            handle.addCredit(path, savedNanos);
+        }
+    }
 
-    public @Nullable ValueIndex findValueIndex(String fieldName, boolean geoPoints) throws IOException {
-        return state.hasUpdates(fieldName)
-                ? null
-                : (ValueIndex) shard.findCopy(this, fieldName, geoPoints ? CopyKind.GEO_INDEX : CopyKind.NUMBER_INDEX);
+    /** See {@link PathHandle#getTickDistance}. */
+    public long getTickDistance() {
+        PathHandle handle = pathHandle;
+        return handle == null ? 0 : handle.getTickDistance();
+    }
+
+    private @Nullable PathHandle findPathHandle() {
+        PathHandle handle = pathHandle;
+        if (handle != null && handle.isExpired()) {
+            handle = shard.getPathHandle(state);
+            pathHandle = handle;
+        }
+        return handle;
     }
 
     /** Returns the values of {@link StoredDocuments#SOURCE_FIELD}, at any position. */
@@ -180,16 +195,13 @@ public final class CachedSegment {
         if (liveWords == null) {
             return null;
         }
-        if (memory != null) {
-            return DeletedTotals.createEmpty(reader.maxDoc())
-                    .applyLiveDocs(liveWords, memory.getFieldLengths(fieldName));
-        }
-        return Objects.requireNonNull(entries)
-                .getLengths(reader, fieldName)
-                .sumDeletedDocuments(reader, liveWords, deadlineCheck);
-    }
-
-    SegmentCache.@Nullable Entry findEntry(String fieldName, CopyKind kind) throws IOException {
-        return entries == null ? null : entries.findEntry(reader, fieldName, kind);
+        SegmentContent content = state.getContent();
+        IntToLongFunction memoryLengths = content.findMemoryFieldLengths(fieldName);
+        return memoryLengths != null
+                ? DeletedTotals.createEmpty(maxDoc).applyLiveDocs(liveWords, memoryLengths)
+                : shard.getCache()
+                        .getLengths(content)
+                        .getField(content, fieldName)
+                        .sumDeletedDocuments(reader, liveWords, deadlineCheck);
     }
 }

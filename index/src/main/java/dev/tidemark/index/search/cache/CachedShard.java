@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.index.paths.PathHandle;
+import dev.tidemark.index.segment.SegmentState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +15,6 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.IndexSearcher;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard at one tick. The searches of that tick share it, so that each finds a field's cache entries and statistics
@@ -27,6 +28,8 @@ public final class CachedShard {
     private final long readerId = LAST_READER_ID.incrementAndGet();
 
     private final Map<String, ShardField> fields = new ConcurrentHashMap<>();
+    private final SegmentCache cache;
+    private final long indexId;
     private final Consumer<Throwable> onFailure;
     private final Predicate<String> isKeywordField;
     private final List<CachedSegment> segments = new ArrayList<>();
@@ -35,12 +38,9 @@ public final class CachedShard {
     /** Only of frequent terms, which are few, and expensive to count. */
     private final Map<Term, Integer> liveCounts = new ConcurrentHashMap<>();
 
-    /** By field, and then by kind and segment. Racing threads fill the arrays on demand, with the same entries. */
-    private final Map<String, SegmentCache.@Nullable Entry[]> entriesByField = new ConcurrentHashMap<>();
-
     record FieldStatistics(CollectionStatistics collection, LengthNormalization normalization, long tokenCount) {}
 
-    /** {@code searcher} must stay open. A failure to build a heap copy is reported to {@code onFailure}. */
+    /** {@code searcher} must stay open. A failure to build an access path is reported to {@code onFailure}. */
     public CachedShard(
             SegmentCache cache,
             long indexId,
@@ -49,9 +49,11 @@ public final class CachedShard {
             Consumer<Throwable> onFailure) {
         this.isKeywordField = isKeywordField;
 
+        this.cache = cache;
+        this.indexId = indexId;
         this.onFailure = onFailure;
         for (LeafReaderContext leaf : searcher.getLeafContexts()) {
-            segments.add(new CachedSegment(this, segments.size(), leaf, cache.findEntries(indexId, leaf.reader())));
+            segments.add(new CachedSegment(this, segments.size(), leaf, true));
         }
     }
 
@@ -121,23 +123,11 @@ public final class CachedShard {
         }
     }
 
-    @Nullable
-    FieldCopy findCopy(CachedSegment segment, String fieldName, CopyKind kind) throws IOException {
-        SegmentCache.@Nullable Entry[] entries = entriesByField.get(fieldName);
-        if (entries == null) {
-            entries = entriesByField.computeIfAbsent(
-                    fieldName, _ -> new SegmentCache.Entry[CopyKind.values().length * segments.size()]);
-        }
-        int index = kind.getIndex() * segments.size() + segment.getIndex();
-        SegmentCache.Entry entry = entries[index];
-        if (entry == null) {
-            entry = segment.findEntry(fieldName, kind);
-            entries[index] = entry;
-        }
-        return entry == null ? null : entry.findCopy(segment);
+    PathHandle getPathHandle(SegmentState state) {
+        return cache.getPaths().getHandle(indexId, state, onFailure);
     }
 
-    void reportFailure(Throwable failure) {
-        onFailure.accept(failure);
+    SegmentCache getCache() {
+        return cache;
     }
 }

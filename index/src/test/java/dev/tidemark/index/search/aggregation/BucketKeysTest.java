@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.index.paths.ForcedPaths;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.SegmentCache;
@@ -102,7 +103,7 @@ class BucketKeysTest {
             TermKeys termKeys = new TermKeys(new TermNumbering(2000), "field", null, _ -> {});
             List<Long> keys = new ArrayList<>();
             try (DirectoryReader reader = DirectoryReader.open(writer)) {
-                SegmentCache cache = new SegmentCache(0, 0, Runnable::run, () -> 0);
+                SegmentCache cache = new SegmentCache(ForcedPaths.createDisabledManager());
                 for (CachedSegment segment :
                         new CachedShard(cache, 1, new IndexSearcher(reader), _ -> false, _ -> {}).getSegments()) {
                     RowBlock block = new RowBlock(() -> {});

@@ -2,6 +2,7 @@ package dev.tidemark.index.search.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.index.paths.ForcedPaths;
 import dev.tidemark.index.postings.MixedPostingsCodec;
 import dev.tidemark.query.dsl.ShardSearcher.SimilarTerm;
 import java.io.IOException;
@@ -45,7 +46,7 @@ class TermExpansionsTest {
             }
             try (DirectoryReader reader = DirectoryReader.open(writer)) {
                 IndexSearcher base = new IndexSearcher(reader);
-                SegmentCache cache = new SegmentCache(0, 0, Runnable::run, () -> 0);
+                SegmentCache cache = new SegmentCache(ForcedPaths.createDisabledManager());
                 LiveSearcher searcher =
                         new LiveSearcher(base, new CachedShard(cache, 1, base, _ -> false, _ -> {}), () -> {});
                 for (int i = 0; i < 200; i++) {

@@ -1,11 +1,11 @@
-package dev.tidemark.index.search.cache;
+package dev.tidemark.index.paths;
 
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Epoch-based reclamation: closes an evicted copy once every search that started before the eviction has ended.
+ * Epoch-based reclamation: frees an evicted path once every search that started before the eviction has ended.
  * Thread-safe.
  */
 public final class CopyLeases {
@@ -23,21 +23,25 @@ public final class CopyLeases {
         }
     }
 
-    /** A search that starts after this call must be unable to find {@code copy}. */
-    synchronized void retireCopy(FieldCopy copy) {
+    /** Runs {@code action} on the thread that closes the last of the leases that are open now; at once, if there is none. */
+    void runAfterOpenLeases(Runnable action) {
+        startEpoch(action).close();
+    }
+
+    private synchronized Lease startEpoch(Runnable action) {
         Lease previous = current;
         // One reference belongs to this class, and one to the previous lease, whose searches can read newer copies too.
         current = new Lease(2);
         previous.successor = current;
-        previous.retiredCopy = copy;
-        previous.close();
+        previous.action = action;
+        return previous;
     }
 
     /** Shared by the searches that start between two evictions. Each closes it once. */
     public static final class Lease implements AutoCloseable {
         private final AtomicInteger referenceCount;
         private @Nullable Lease successor;
-        private @Nullable FieldCopy retiredCopy;
+        private @Nullable Runnable action;
 
         private Lease(int referenceCount) {
             this.referenceCount = new AtomicInteger(referenceCount);
@@ -48,7 +52,7 @@ public final class CopyLeases {
             for (Lease lease = this;
                     lease.referenceCount.decrementAndGet() == 0;
                     lease = Objects.requireNonNull(lease.successor)) {
-                Objects.requireNonNull(lease.retiredCopy).close();
+                Objects.requireNonNull(lease.action).run();
             }
         }
     }

@@ -1,0 +1,71 @@
+package dev.tidemark.index.paths;
+
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.Disk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the builds and the periodic work of a node's {@link AccessPathManager}. */
+public final class AccessPathService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AccessPathService.class);
+    private static final int CLOSE_TIMEOUT_SECONDS = 10;
+
+    /** Searches cost several times more without their paths, so a busy node recovers fastest if builds do not yield to them. */
+    private final ExecutorService buildExecutor = Executors.newFixedThreadPool(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
+            Thread.ofPlatform().name("path-builder-", 0).daemon().factory());
+
+    private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("path-maintenance-", 0).daemon().factory());
+
+    private final AccessPathManager manager;
+
+    /** Starts the periodic work. {@code onFailure} receives the failures of builds. */
+    public AccessPathService(AccessPathManager.Limits limits, BiConsumer<ShardId, Throwable> onFailure) {
+        manager = new AccessPathManager(limits, buildExecutor, System::nanoTime, onFailure);
+        scheduleTask(AccessPathManager.MAINTENANCE_INTERVAL, manager::runMaintenance);
+    }
+
+    /** Loads the credits from {@code disk}, and saves them there periodically. */
+    public void openProfileFile(Disk disk) {
+        AccessProfileFile file = new AccessProfileFile(disk, manager);
+        file.loadCredits();
+        scheduleTask(AccessProfileFile.SAVE_INTERVAL, file::saveCredits);
+    }
+
+    public AccessPathManager getManager() {
+        return manager;
+    }
+
+    private void scheduleTask(Duration interval, Runnable task) {
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                LOG.error(
+                        "The maintenance of access paths has failed, and runs again in {} ms", interval.toMillis(), e);
+            }
+        };
+        scheduler.scheduleWithFixedDelay(guardedTask, interval.toMillis(), interval.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Waits for the submitted builds, which keep their segments open. */
+    @Override
+    public void close() {
+        try {
+            for (ExecutorService executor : List.of(scheduler, buildExecutor)) {
+                executor.shutdown();
+                executor.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

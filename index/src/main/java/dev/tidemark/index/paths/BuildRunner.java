@@ -1,0 +1,184 @@
+package dev.tidemark.index.paths;
+
+import dev.tidemark.index.segment.SegmentState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the builds of one segment, one at a time. Thread-safe. */
+final class BuildRunner {
+    /** After an eviction or a failure. An evicted path would otherwise take back the memory that it was evicted for. */
+    static final long BACKOFF_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /** Bounds one call of {@link #runBuilds}, while updates or credits keep making further builds due. */
+    private static final int MAX_BUILDS_PER_RUN = 32;
+
+    private final AccessPaths paths;
+    private final AccessPaths.Resources resources;
+    private final boolean allowsCopies;
+    private final Consumer<Throwable> onFailure;
+    private final LongAdder buildCount;
+    private final Set<String> unpackableFieldNames = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean claimed = new AtomicBoolean();
+    private volatile long nextBuildNanos;
+
+    /** It increments {@code buildCount} for each adopted build. */
+    BuildRunner(
+            AccessPaths paths,
+            AccessPaths.Resources resources,
+            boolean allowsCopies,
+            LongAdder buildCount,
+            Consumer<Throwable> onFailure) {
+        this.paths = paths;
+        this.resources = resources;
+        this.allowsCopies = allowsCopies;
+        this.buildCount = buildCount;
+        this.onFailure = onFailure;
+        nextBuildNanos = resources.nanoClock().getAsLong();
+    }
+
+    AccessPaths getPaths() {
+        return paths;
+    }
+
+    PathSelector createSelector() {
+        return new PathSelector(paths.getUsage().getProfile().getCredits(), paths.getRowCount(), allowsCopies);
+    }
+
+    List<PathBuild> listBuilds() {
+        return paths.isClosed() || resources.nanoClock().getAsLong() - nextBuildNanos < 0
+                ? List.of()
+                : createSelector().listBuilds(paths.createInventory(), unpackableFieldNames);
+    }
+
+    void delayBuilds() {
+        nextBuildNanos = resources.nanoClock().getAsLong() + BACKOFF_NANOS;
+    }
+
+    boolean isRunning() {
+        return claimed.get();
+    }
+
+    /** Unless builds are running, runs those on {@code executor} that are due, pass {@code filter} and find free memory. */
+    void startBuilds(Executor executor, Predicate<PathBuild> filter) {
+        if (claimed.compareAndSet(false, true)) {
+            executor.execute(() -> runBuilds(filter));
+        }
+    }
+
+    private void runBuilds(Predicate<PathBuild> filter) {
+        try {
+            for (int i = 0; i < MAX_BUILDS_PER_RUN && runFirstBuild(filter); i++) {
+                buildCount.increment();
+            }
+        } catch (IOException | RuntimeException | InternalError e) {
+            delayBuilds();
+            onFailure.accept(e);
+        } finally {
+            claimed.set(false);
+        }
+    }
+
+    private boolean runFirstBuild(Predicate<PathBuild> filter) throws IOException {
+        for (PathBuild build : listBuilds()) {
+            try (MemoryBudget.Reservation memory =
+                    filter.test(build) ? resources.budget().tryReserveBytes(build.byteCount()) : null) {
+                if (memory != null) {
+                    boolean adopted = runBuild(build.target(), memory);
+                    if (adopted) {
+                        memory.detachAllocations();
+                    }
+                    return adopted;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean runBuild(PathBuild.Target target, MemoryBudget.Reservation memory) throws IOException {
+        try {
+            return switch (target) {
+                case PathBuild.Copy(RowCopy.Definition definition) -> buildCopy(definition, memory);
+                case PathBuild.Fields(List<String> fieldNames) -> buildFields(fieldNames, memory);
+                case PathBuild.Replacement replacement -> buildReplacement(replacement, memory);
+            };
+        } finally {
+            paths.cancelSubscription();
+        }
+    }
+
+    /** Only this class creates tables, so one that exists is the one that {@code definition} describes. */
+    private boolean buildCopy(RowCopy.Definition definition, MemoryBudget.Reservation memory) {
+        try (CopyLeases.Lease _ = resources.budget().openLease()) {
+            AccessPaths.Subscription source = paths.subscribeTicks();
+            return source.version != null
+                    && paths.adoptCopy(
+                            source, definition.buildCopy(source.version.getRows(), memory.createAllocation()));
+        }
+    }
+
+    private boolean buildFields(List<String> fieldNames, MemoryBudget.Reservation memory) throws IOException {
+        AccessPaths.Subscription source = paths.subscribeTicks();
+        boolean isFirstTable = source.version == null;
+        FieldTable table = buildTable(source.state, fieldNames, isFirstTable, memory);
+        return table != null
+                && (isFirstTable
+                        ? paths.adoptPaths(source, new PathSet(table, new HashMap<>()))
+                        : paths.adoptFields(source, table));
+    }
+
+    /** A copy that finds no memory follows when the replaced paths have been freed. */
+    private boolean buildReplacement(PathBuild.Replacement replacement, MemoryBudget.Reservation memory)
+            throws IOException {
+        AccessPaths.Subscription source = paths.subscribeTicks();
+        FieldTable table = buildTable(source.state, replacement.fieldNames(), true, memory);
+        if (table == null) {
+            return false;
+        }
+        PathSet newPaths = new PathSet(table, new HashMap<>());
+        PathSet.Inventory inventory = newPaths.createInventory(newPaths.createVersion());
+        boolean canSort = memory.tryAddBytes(RowCopy.Definition.computeTemporaryBytes(paths.getRowCount()));
+        for (PathKey path : replacement.copies()) {
+            RowCopy.Definition definition = createSelector().defineCopy(path, inventory);
+            if (canSort && definition != null && memory.tryAddBytes(definition.computeMaxBytes(paths.getRowCount()))) {
+                newPaths.copies().put(path, definition.buildCopy(table.getRows(), memory.createAllocation()));
+            }
+        }
+        return paths.adoptPaths(source, newPaths);
+    }
+
+    /** Returns null if the files of {@code state} are closed, or if none of the fields can be packed. */
+    private @Nullable FieldTable buildTable(
+            SegmentState state, List<String> fieldNames, boolean hasLiveness, MemoryBudget.Reservation memory)
+            throws IOException {
+        try (Closeable files = state.tryAcquireFiles()) {
+            if (files == null) {
+                return null;
+            }
+            List<FieldSummary> summaries = new ArrayList<>();
+            for (String fieldName : fieldNames) {
+                FieldSummary summary = FieldSummary.summarizeField(state.getReader(), fieldName);
+                if (summary == null) {
+                    unpackableFieldNames.add(fieldName);
+                } else {
+                    summaries.add(summary);
+                }
+            }
+            return summaries.isEmpty()
+                    ? null
+                    : new FieldTable(
+                            state, summaries, createSelector().credits(), hasLiveness, memory.createAllocation());
+        }
+    }
+}
