@@ -65,15 +65,19 @@ final class AccessPaths implements DerivedIndex<PathHandle> {
     // Guarded by this.
     private final Deque<EarlierTick> earlierTicks = new ArrayDeque<>();
     private final Deque<Retirement> retirements = new ArrayDeque<>();
-    private SegmentState newestState;
+    
     private @Nullable PathSet paths;
     private @Nullable Subscription subscription;
+
+/** Returns null once the state's files are known to be closed. */
+private Supplier<@Nullable SegmentState> newestState;
 
     AccessPaths(Resources resources, PathUsage usage, SegmentState state) {
         this.resources = resources;
         this.usage = usage;
         rowCount = state.getContent().getMaxDoc();
-        newestState = state;
+        // A frozen state gets no tick. Its live bits and updates must be collected with its snapshot.
+newestState = new WeakReference<>(state)::get;
         newestHandle = new PathHandle(this, 0, null);
     }
 
@@ -111,10 +115,8 @@ final class AccessPaths implements DerivedIndex<PathHandle> {
     }
 
     private synchronized PathHandle applyValues(SegmentState state, ValueChanges values) {
-        newestState = state;
-        PathHandle previous = newestHandle;
-        if (values.changeCount() == 0 || isClosed()) {
-            return previous;
+        newestState = () -> state;
+        if (values.changeCount() == 0 || isClosed()) { return newestHandle;
         }
         RowChanges rowChanges = paths == null ? null : paths.applyChanges(values);
         if (subscription != null) {
@@ -125,7 +127,12 @@ final class AccessPaths implements DerivedIndex<PathHandle> {
                 : UNDO_BYTES_PER_CHANGE
                         * values.changeCount()
                         * (1 + paths.copies().size());
-        earlierTicks.add(new EarlierTick(
+        return startTick(undoBytes);
+}
+
+private PathHandle startTick(long undoBytes) {
+PathHandle previous = newestHandle;
+earlierTicks.add(new EarlierTick(
                 previous.getTickNumber(), resources.undoPosition.getAndAdd(undoBytes), new WeakReference<>(previous)));
         newestHandle = new PathHandle(this, previous.getTickNumber() + 1, paths == null ? null : paths.createVersion());
         expireTicks(newestHandle.getTickNumber() - MAX_TICK_DISTANCE);
@@ -165,9 +172,24 @@ final class AccessPaths implements DerivedIndex<PathHandle> {
         return paths == null ? null : paths.createInventory(Objects.requireNonNull(newestHandle.peekVersion()));
     }
 
-    /** Starts to queue the ticks for a build, until {@link #cancelSubscription}. The caller holds a lease while it reads the version. */
-    synchronized Subscription subscribeTicks() {
-        subscription = new Subscription(newestState, newestHandle.peekVersion());
+    synchronized boolean hasState() { return newestState.get() != null; }
+
+/**
+ * Suspends builds until the next tick, if {@code closedState} is the newest. A merge may have replaced the segment, so all
+ * existing ticks expire, which lets a point in time get its own paths.
+ */
+synchronized void forgetState(SegmentState closedState) {
+if (closedState.equals(newestState.get()) && !isClosed()) {
+newestState = () -> null;
+startTick(0);
+publishPaths(List.of());
+}
+}
+
+/** Starts to queue the ticks for a build, until {@link #cancelSubscription}. The caller holds a lease while it reads the version. Returns null without a state. */
+synchronized @Nullable Subscription subscribeTicks() {
+SegmentState state = newestState.get();
+subscription = state == null ? null : new Subscription(state, newestHandle.peekVersion());
         return subscription;
     }
 

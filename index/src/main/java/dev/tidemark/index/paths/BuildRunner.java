@@ -24,6 +24,9 @@ final class BuildRunner {
     /** Bounds one call of {@link #runBuilds}, while updates or credits keep making further builds due. */
     private static final int MAX_BUILDS_PER_RUN = 32;
 
+/** A replacement delays the next one by this multiple of its duration, whatever the values and the traffic are. */
+private static final int REPLACEMENT_PAUSE_RATIO = 8;
+
     private final AccessPaths paths;
     private final AccessPaths.Resources resources;
     private final boolean allowsCopies;
@@ -32,6 +35,7 @@ final class BuildRunner {
     private final Set<String> unpackableFieldNames = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean claimed = new AtomicBoolean();
     private volatile long nextBuildNanos;
+private volatile long nextReplacementNanos;
 
     /** It increments {@code buildCount} for each adopted build. */
     BuildRunner(
@@ -46,6 +50,7 @@ final class BuildRunner {
         this.buildCount = buildCount;
         this.onFailure = onFailure;
         nextBuildNanos = resources.nanoClock().getAsLong();
+nextReplacementNanos = nextBuildNanos;
     }
 
     AccessPaths getPaths() {
@@ -57,9 +62,10 @@ final class BuildRunner {
     }
 
     List<PathBuild> listBuilds() {
-        return paths.isClosed() || resources.nanoClock().getAsLong() - nextBuildNanos < 0
-                ? List.of()
-                : createSelector().listBuilds(paths.createInventory(), unpackableFieldNames);
+long nowNanos = resources.nanoClock().getAsLong();
+if (paths.isClosed() || !paths.hasState() || nowNanos - nextBuildNanos < 0) { return List.of(); }
+return createSelector().listBuilds(paths.createInventory(), unpackableFieldNames).stream()
+.filter(build -> !(build.target() instanceof PathBuild.Replacement) || nowNanos - nextReplacementNanos >= 0).toList();
     }
 
     void delayBuilds() {
@@ -106,30 +112,23 @@ final class BuildRunner {
         return false;
     }
 
-    private boolean runBuild(PathBuild.Target target, MemoryBudget.Reservation memory) throws IOException {
-        try {
-            return switch (target) {
-                case PathBuild.Copy(RowCopy.Definition definition) -> buildCopy(definition, memory);
-                case PathBuild.Fields(List<String> fieldNames) -> buildFields(fieldNames, memory);
-                case PathBuild.Replacement replacement -> buildReplacement(replacement, memory);
-            };
-        } finally {
-            paths.cancelSubscription();
-        }
-    }
+private boolean runBuild(PathBuild.Target target, MemoryBudget.Reservation memory) throws IOException {
+try (CopyLeases.Lease _ = target instanceof PathBuild.Copy ? resources.budget().openLease() : null) {
+AccessPaths.Subscription source = paths.subscribeTicks();
+return source != null && switch (target) {
+case PathBuild.Copy(RowCopy.Definition definition) -> buildCopy(source, definition, memory);
+case PathBuild.Fields(List<String> fieldNames) -> buildFields(source, fieldNames, memory);
+case PathBuild.Replacement replacement -> buildReplacement(source, replacement, memory);
+};
+} finally { paths.cancelSubscription(); }
+}
 
     /** Only this class creates tables, so one that exists is the one that {@code definition} describes. */
-    private boolean buildCopy(RowCopy.Definition definition, MemoryBudget.Reservation memory) {
-        try (CopyLeases.Lease _ = resources.budget().openLease()) {
-            AccessPaths.Subscription source = paths.subscribeTicks();
-            return source.version != null
-                    && paths.adoptCopy(
-                            source, definition.buildCopy(source.version.getRows(), memory.createAllocation()));
-        }
-    }
+private boolean buildCopy(AccessPaths.Subscription source, RowCopy.Definition definition, MemoryBudget.Reservation memory) {
+return source.version != null && paths.adoptCopy(source, definition.buildCopy(source.version.getRows(), memory.createAllocation()));
+}
 
-    private boolean buildFields(List<String> fieldNames, MemoryBudget.Reservation memory) throws IOException {
-        AccessPaths.Subscription source = paths.subscribeTicks();
+private boolean buildFields(AccessPaths.Subscription source, List<String> fieldNames, MemoryBudget.Reservation memory) throws IOException {
         boolean isFirstTable = source.version == null;
         FieldTable table = buildTable(source.state, fieldNames, isFirstTable, memory);
         return table != null
@@ -139,13 +138,13 @@ final class BuildRunner {
     }
 
     /** A copy that finds no memory follows when the replaced paths have been freed. */
-    private boolean buildReplacement(PathBuild.Replacement replacement, MemoryBudget.Reservation memory)
-            throws IOException {
-        AccessPaths.Subscription source = paths.subscribeTicks();
-        FieldTable table = buildTable(source.state, replacement.fieldNames(), true, memory);
-        if (table == null) {
-            return false;
-        }
+private boolean buildReplacement(AccessPaths.Subscription source, PathBuild.Replacement replacement, MemoryBudget.Reservation memory) throws IOException {
+long startNanos = resources.nanoClock().getAsLong();
+FieldTable table = buildTable(source.state, replacement.fieldNames(), true, memory);
+if (table == null) {
+if (unpackableFieldNames.containsAll(replacement.fieldNames())) { paths.removePaths(); }
+return false;
+}
         PathSet newPaths = new PathSet(table, new HashMap<>());
         PathSet.Inventory inventory = newPaths.createInventory(newPaths.createVersion());
         boolean canSort = memory.tryAddBytes(RowCopy.Definition.computeTemporaryBytes(paths.getRowCount()));
@@ -155,7 +154,9 @@ final class BuildRunner {
                 newPaths.copies().put(path, definition.buildCopy(table.getRows(), memory.createAllocation()));
             }
         }
-        return paths.adoptPaths(source, newPaths);
+        long endNanos = resources.nanoClock().getAsLong();
+nextReplacementNanos = endNanos + REPLACEMENT_PAUSE_RATIO * (endNanos - startNanos);
+return paths.adoptPaths(source, newPaths);
     }
 
     /** Returns null if the files of {@code state} are closed, or if none of the fields can be packed. */

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import org.apache.lucene.index.FilterLeafReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -299,7 +300,7 @@ class LuceneWriterTest {
 
     private static List<IndexReader.CacheKey> listCoreKeys(List<LeafReader> segments) {
         return segments.stream()
-                .map(LeafReader::getCoreCacheHelper)
+                .map(segment -> FilterLeafReader.unwrap(segment).getCoreCacheHelper())
                 .filter(Objects::nonNull)
                 .map(IndexReader.CacheHelper::getKey)
                 .toList();

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.segment.SegmentContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.DocumentRecord;
@@ -142,7 +143,7 @@ class MergeCodecTest {
                     expected[postings.docID()] += postings.freq();
                 }
             }
-            PackedInts.Reader stored = FieldLengthFile.readFields(segment).get("text");
+            PackedInts.Reader stored = FieldLengthFile.readFields(new SegmentContent(segment).findSegmentInfo()).get("text");
             assertThat(IntStream.range(0, expected.length)
                             .mapToLong(stored::get)
                             .toArray())

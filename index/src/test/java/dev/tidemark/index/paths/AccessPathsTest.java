@@ -1,5 +1,9 @@
 package dev.tidemark.index.paths;
 
+import java.lang.ref.WeakReference;
+import dev.tidemark.index.segment.SegmentState;
+import java.util.concurrent.atomic.AtomicReference;
+import dev.tidemark.index.segment.SegmentContent;
 import static dev.tidemark.index.paths.PathAssertions.assertColumn;
 import static dev.tidemark.index.paths.PathAssertions.assertVersion;
 import static dev.tidemark.index.paths.UpdatedSegment.ROW_COUNT;
@@ -219,7 +223,38 @@ class AccessPathsTest {
     }
 
     @Test
-    void freesMemoryOnlyAfterTheSearchesThatFoundIt() throws IOException {
+void buildsPathsForAPointInTimeAfterItsSegmentIsReplaced() throws IOException {
+UpdatedSegment segment = openSegment(1, 1);
+Tick pinned = segment.getTick();
+segment.publishClosedState();
+for (int second = 0; second < 5; second++) { useColumn(pinned, "price"); }
+assertThat(findVersion(pinned)).isNotNull();
+assertColumn(findVersion(pinned).findColumn("price"), pinned, "price");
+}
+
+@Test
+void retainsNoFrozenState() throws IOException {
+SegmentContent content = openSegment(1, 1).getTick().state().getContent();
+AtomicReference<SegmentState> state = new AtomicReference<>(SegmentState.createInitial(content, null, ROW_COUNT, null));
+WeakReference<SegmentState> reference = new WeakReference<>(state.get());
+manager.getHandle(1, state.getAndSet(null), failures::add);
+System.gc();
+assertThat(reference.get()).isNull();
+}
+
+@Test
+void removesATableWhoseOnlyFieldOutgrowsALong() throws IOException {
+UpdatedSegment segment = openSegment(1, 1);
+useColumn(segment.getTick(), "views");
+for (int docId = 0; docId < 2000; docId++) { segment.updateValue(docId, "views", docId % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE); }
+Tick tick = segment.publishTick();
+assertVersion(findVersion(tick), tick);
+advanceSeconds(1);
+assertThat(findVersion(tick)).isNull();
+}
+
+@Test
+void freesMemoryOnlyAfterTheSearchesThatFoundIt() throws IOException {
         UpdatedSegment segment = openSegment(1, 1);
         forceAllPaths(1);
         CopyLeases.Lease earlierLease = manager.openLease();

@@ -61,12 +61,6 @@ public final class FieldLengthFile implements Closeable {
     }
 
     /** Returns the lengths by field; none for a segment of version 0.1.0. The segment's directory must be open. */
-    public static Map<String, PackedInts.Reader> readFields(LeafReader segment) throws IOException {
-        return FilterLeafReader.unwrap(segment) instanceof SegmentReader reader
-                ? readFields(reader.getSegmentInfo().info)
-                : Map.of();
-    }
-
     public static Map<String, PackedInts.Reader> readFields(SegmentInfo info) throws IOException {
         Map<String, PackedInts.Reader> fields = new HashMap<>();
         if (!info.files().contains(getFileName(info))) {
