@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus.member;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
+import dev.tidemark.core.StateMachine;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.StateFile.CorruptFileException;
@@ -19,6 +20,14 @@ import dev.tidemark.home.consensus.MemberWitness.Promises;
 import dev.tidemark.home.consensus.StateMachineDriver;
 import dev.tidemark.home.consensus.StatusRound;
 import dev.tidemark.home.consensus.TermSkip;
+import dev.tidemark.home.consensus.member.MemberState.AwaitingReopen;
+import dev.tidemark.home.consensus.member.MemberState.CatchingUp;
+import dev.tidemark.home.consensus.member.MemberState.Closed;
+import dev.tidemark.home.consensus.member.MemberState.Empty;
+import dev.tidemark.home.consensus.member.MemberState.Inactive;
+import dev.tidemark.home.consensus.member.MemberState.Recovered;
+import dev.tidemark.home.consensus.member.MemberState.Running;
+import dev.tidemark.home.consensus.member.MemberState.Stopped;
 import dev.tidemark.home.consensus.ratis.LogRetention;
 import dev.tidemark.home.consensus.ratis.LogStorage;
 import dev.tidemark.home.consensus.ratis.RatisMember;
@@ -69,23 +78,18 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private final MemberWitness witness;
     private final LeaderMaintenance leaderMaintenance;
 
-    /** At most one of these two is set. With neither, the node cannot report its status. */
-    private volatile @Nullable RatisMember member;
+    private final StateMachine<MemberState> states = MemberState.createStateMachine();
 
-    private volatile @Nullable MemberIdentity emptyIdentity;
-    private volatile boolean recovered;
     private volatile boolean following;
-    private volatile boolean closed;
     private volatile long lastCheckNanos;
     private @Nullable LogRecovery recovery;
-    private EventLoop.@Nullable Timer reopenTimer;
+
     private @Nullable CompletableFuture<StatusRound> finalRound;
     private @Nullable ReadErrorMonitor readErrorMonitor;
 
     /** The corruption that the state has reported, until the identity records it. */
     private @Nullable String unsavedDamage;
 
-    private LogPosition catchUpTarget = LogPosition.NONE;
     private boolean forced;
 
     /** See {@link BootstrapRequest#firstHistory}. */
@@ -122,14 +126,14 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     Optional<RatisMember> findMember() {
-        return Optional.ofNullable(member);
+        return states.getState() instanceof Running running ? Optional.of(running.member()) : Optional.empty();
     }
 
     Optional<MemberStatus> findStatus() {
         try {
-            return findMember()
-                    .map(RatisMember::getStatus)
-                    .or(() -> Optional.ofNullable(emptyIdentity).map(MemberStatus::ofEmpty));
+            return states.getState() instanceof Empty(MemberIdentity identity)
+                    ? Optional.of(MemberStatus.ofEmpty(identity))
+                    : findMember().map(RatisMember::getStatus);
         } catch (IllegalStateException | IllegalArgumentException e) {
             // The server closed its log during the call.
             return Optional.empty();
@@ -137,7 +141,9 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     boolean isRecovered() {
-        return recovered && following && System.nanoTime() - lastCheckNanos < MAX_CHECK_AGE.toNanos();
+        return states.getState() instanceof Recovered
+                && following
+                && System.nanoTime() - lastCheckNanos < MAX_CHECK_AGE.toNanos();
     }
 
     LeaderMaintenance getLeaderMaintenance() {
@@ -156,8 +162,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
                 .thenApplyAsync(
                         round -> {
                             Group group = GroupBootstrap.createGroup(context, round);
-                            MemberIdentity identity = emptyIdentity;
-                            if (identity != null && group.founders().contains(identity.id())) {
+                            if (states.getState() instanceof Empty(MemberIdentity identity)
+                                    && group.founders().contains(identity.id())) {
                                 firstHistory = request.firstHistory();
                                 foundGroup(group);
                             }
@@ -175,15 +181,15 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     void closeMember() {
         findMember().ifPresent(leaderMaintenance::transferLeadership);
-        closed = true;
         stopRecovery();
         stopServer();
+        states.transitionTo(new Closed());
     }
 
     @Override
     public void foundGroup(Group group) {
         runStep(() -> {
-            MemberId id = Objects.requireNonNull(emptyIdentity).id();
+            MemberId id = ((Empty) states.getState()).identity().id();
             stopServer();
             LOG.info("founding group {} with the members {}", group.id(), group.founders());
             storage.writeIdentity(MemberIdentity.ofMember(id, group));
@@ -202,27 +208,28 @@ final class MemberSupervisor implements LogRecovery.Listener {
             }
             storage.writeIdentity(identity);
             forced = false;
-            catchUpTarget = leaderPosition;
             witness.startRecording(
                     identity, incarnations.getNumber(context.node().name()), Floors.NONE);
-            startServer(identity).admitMember(Floors.NONE);
+            RatisMember started = startServer(identity);
+            started.admitMember(Floors.NONE);
+            states.transitionTo(new CatchingUp(started, leaderPosition));
         });
     }
 
     @Override
     public void resumeMember(long incarnation, Floors floors) {
-        RatisMember current = Objects.requireNonNull(member);
+        RatisMember current = findMember().orElseThrow();
         if (current.findHistoryConflict().isPresent()) {
             return;
         }
         LOG.info("member {} resumes with {}", current.getIdentity().id(), floors);
         forced = false;
-        catchUpTarget = floors.log();
         runStep(() -> {
             if (current.getFloors() == null) {
                 witness.startRecording(current.getIdentity(), incarnation, floors);
             }
             current.admitMember(floors);
+            states.transitionTo(new CatchingUp(current, floors.log()));
         });
     }
 
@@ -230,7 +237,6 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private void openDisk() throws IOException {
         stopRecovery();
         stopServer();
-        recovered = false;
         boolean damaged = unsavedDamage != null || storage.isMarkedDamaged();
         incarnations.loadNumbers(damaged);
         if (!damaged) {
@@ -239,7 +245,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         }
         MemberIdentity identity = loadIdentity();
         if (identity.group() == null) {
-            emptyIdentity = identity;
+            states.transitionTo(new Empty(identity));
         } else {
             // The first epoch of a new group then counts as a possible rollback, because regions may hold an earlier
             // history.
@@ -301,23 +307,21 @@ final class MemberSupervisor implements LogRecovery.Listener {
             started.closeServer();
             throw new IOException("cannot start the Raft server: " + Futures.unwrapFailure(e), e);
         }
-        member = started;
+        states.transitionTo(new Inactive(started));
         return started;
     }
 
     private void stopServer() {
-        RatisMember stopped = member;
-        member = null;
-        emptyIdentity = null;
+        MemberState previous = states.getState();
+        states.transitionTo(new Stopped());
         following = false;
         finalRound = null;
-        if (reopenTimer != null) {
-            reopenTimer.cancel();
-        }
-        if (stopped != null) {
+        if (previous instanceof AwaitingReopen(EventLoop.Timer timer)) {
+            timer.cancel();
+        } else if (previous instanceof Running running) {
             // The close can take seconds, in which the pending writes can already be resent to the next leader.
             driver.endLeadership(driver.getLeaderTerm());
-            stopped.closeServer();
+            running.member().closeServer();
         }
         driver.endLeadership(driver.getLeaderTerm());
         driver.deliverLeadershipLoss();
@@ -331,7 +335,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     private void checkMember() throws IOException {
-        RatisMember current = member;
+        RatisMember current = findMember().orElse(null);
         if (current == null) {
             return;
         }
@@ -353,15 +357,15 @@ final class MemberSupervisor implements LogRecovery.Listener {
                     driver.getAppliedPosition());
         }
         lastCheckNanos = System.nanoTime();
-        if (!recovered
+        if (states.getState() instanceof CatchingUp catchingUp
                 && following
                 && current.getFloors() != null
                 && current.findLeader().isPresent()
                 && current.listStableMembers().contains(current.getIdentity().id())
-                && driver.getAppliedPosition().compareTo(catchUpTarget) >= 0
+                && driver.getAppliedPosition().compareTo(catchingUp.target()) >= 0
                 && pollFinalRound(current)) {
             LOG.info("member {} has recovered at {}", current.getIdentity().id(), driver.getAppliedPosition());
-            recovered = true;
+            states.transitionTo(new Recovered(current));
             driver.reportRecovery();
             stopRecovery();
         }
@@ -400,7 +404,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     private void maintainFiles() throws IOException {
-        RatisMember current = member;
+        RatisMember current = findMember().orElse(null);
         if (current == null) {
             return;
         }
@@ -420,7 +424,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         downloadLoop.execute(() -> {
             try {
                 checkpointReceiver.receiveCheckpoint(
-                        group.id(), leaderNode, getDownloadDirectory(), () -> !requester.equals(member));
+                        group.id(), leaderNode, getDownloadDirectory(), () -> !isRunning(requester));
                 context.loop().execute(() -> runStep(() -> restartAfter(requester, this::installCheckpoint)));
             } catch (IOException e) {
                 if (e instanceof InsufficientSpaceException shortage
@@ -455,14 +459,23 @@ final class MemberSupervisor implements LogRecovery.Listener {
     /** Runs {@code change} without a server. The member needs no recovery, because this process has recorded its promises. */
     private void restartAfter(RatisMember requester, IORunnable change) throws IOException {
         Floors initialFloors = requester.getFloors();
-        if (requester.equals(member) && initialFloors != null) {
+        if (isRunning(requester) && initialFloors != null) {
+            MemberState previous = states.getState();
             stopServer();
             // Ratis continues after it has failed to store its term, so its files may lack a promise.
             Promises promises = witness.findPromises(requester.getIdentity()).orElseThrow();
             change.run();
-            startServer(requester.getIdentity())
-                    .admitMember(initialFloors.raiseTo(promises.floors().term(), promises.confirmedLog()));
+            RatisMember started = startServer(requester.getIdentity());
+            started.admitMember(initialFloors.raiseTo(promises.floors().term(), promises.confirmedLog()));
+            states.transitionTo(
+                    previous instanceof CatchingUp catchingUp
+                            ? new CatchingUp(started, catchingUp.target())
+                            : new Recovered(started));
         }
+    }
+
+    private boolean isRunning(RatisMember member) {
+        return findMember().filter(member::equals).isPresent();
     }
 
     private Path getDownloadDirectory() {
@@ -471,7 +484,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     /** Handles every disk failure alike: the node leaves Raft, and starts again from its disk. */
     private void runStep(IORunnable step) {
-        if (closed) {
+        if (states.getState() instanceof Closed) {
             return;
         }
         try {
@@ -504,7 +517,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
                     if (monitor.equals(readErrorMonitor)
                             && monitor.pollDiscardable(round, context.loop().getNanoTime())) {
                         readErrorMonitor = null;
-                        discardData(cause);
+                        runStep(() -> discardData(cause));
                     }
                 }));
     }
@@ -512,7 +525,6 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private void scheduleReopen(Duration delay) {
         stopRecovery();
         stopServer();
-        recovered = false;
-        reopenTimer = context.loop().schedule(delay, () -> runStep(this::openDisk));
+        states.transitionTo(new AwaitingReopen(context.loop().schedule(delay, () -> runStep(this::openDisk))));
     }
 }
