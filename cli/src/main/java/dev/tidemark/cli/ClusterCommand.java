@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -44,13 +46,13 @@ final class ClusterCommand {
         }
     }
 
-    /** How long a command waits for a drain. */
+    /** How long a command waits for a drain or a move. */
     static final class TimeoutOption {
         @Option(
                 names = "--timeout",
                 paramLabel = "DURATION",
                 defaultValue = "24h",
-                description = "Fails after this long; the drain continues (default: ${DEFAULT-VALUE}).")
+                description = "Fails after this long; the change continues (default: ${DEFAULT-VALUE}).")
         Duration duration;
     }
 
@@ -74,7 +76,9 @@ final class ClusterCommand {
                     node.path("build_version").stringValueOpt().orElse("-"),
                     node.path("safe_to_stop").asBoolean()
                             ? "safe to stop"
-                            : node.path("drain_blocker").stringValueOpt().orElse("")));
+                            : node.path("drain_blocker")
+                                    .stringValueOpt()
+                                    .orElse(node.path("spare_log_node").asBoolean(false) ? "spare log node" : "")));
         }
     }
 
@@ -112,22 +116,53 @@ final class ClusterCommand {
     void drainNode(@Mixin UrlOption gateway, @Mixin TimeoutOption timeout, @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
         sendRequest(gateway, "POST", getNodePath(node) + "/_drain", "");
-        long deadlineNanos = System.nanoTime() + timeout.duration.toNanos();
-        @Nullable String printedBlocker = null;
-        while (true) {
+        waitUntilUnblocked(timeout, "Node [" + node + "] is draining", "node [" + node + "] is still draining", () -> {
             JsonNode status = fetchNodes(gateway).path(node);
             if (status.isMissingNode() || status.path("safe_to_stop").asBoolean()) {
-                printLine("Node [" + node + "] is drained, and safe to stop.");
-                return;
+                return Optional.empty();
             }
-            String blocker = status.path("drain_blocker")
+            return Optional.of(status.path("drain_blocker")
                     .stringValueOpt()
-                    .orElseThrow(() -> new IllegalStateException("the drain of node [" + node + "] was cancelled"));
+                    .orElseThrow(() -> new IllegalStateException("the drain of node [" + node + "] was cancelled")));
+        });
+        printLine("Node [" + node + "] is drained, and safe to stop.");
+    }
+
+    @Command(name = "move-home", description = "Makes REGION the home region, and returns once it leads the log.")
+    void moveHome(
+            @Mixin UrlOption gateway, @Mixin TimeoutOption timeout, @Parameters(paramLabel = "REGION") String region)
+            throws IOException, InterruptedException {
+        sendRequest(gateway, "POST", "/_cluster/regions/" + encodeSegment(region) + "/_move_home", "");
+        waitUntilUnblocked(
+                timeout,
+                "Home is moving",
+                "home is still moving",
+                () -> sendRequest(gateway, "GET", NODES_PATH, "")
+                        .path("home_move_blocker")
+                        .stringValueOpt());
+        String home =
+                sendRequest(gateway, "GET", "/_replication", "").path("home").asString();
+        if (!home.equals(region)) {
+            throw new IllegalStateException("another command has moved home to region [" + home + "]");
+        }
+        printLine("Region [" + region + "] is the home region.");
+    }
+
+    /** Prints each new blocker after {@code progressMessage}, until there is none. */
+    private void waitUntilUnblocked(
+            TimeoutOption timeout,
+            String progressMessage,
+            String timeoutMessage,
+            IOSupplier<Optional<String>> blockerSource)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.duration.toNanos();
+        Optional<String> printedBlocker = Optional.empty();
+        for (Optional<String> blocker = blockerSource.get(); blocker.isPresent(); blocker = blockerSource.get()) {
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new IllegalStateException("node [" + node + "] is still draining: " + blocker);
+                throw new IllegalStateException(timeoutMessage + ": " + blocker.get());
             }
             if (!blocker.equals(printedBlocker)) {
-                printLine("Node [" + node + "] is draining: " + blocker);
+                printLine(progressMessage + ": " + blocker.get());
                 printedBlocker = blocker;
             }
             Thread.sleep(POLL_INTERVAL);
@@ -190,7 +225,13 @@ final class ClusterCommand {
                     "expected the file to list a log node of the running cluster, got " + topology.listLogNodes());
         }
         List<Map<String, Object>> entries = new ArrayList<>();
-        nodes.forEach(node -> entries.add(ClusterConfig.describeNode(node)));
+        // Behind a WAN emulator, a region's first log node needs a port of each other one.
+        Stream<NodeSpec> proxiedNodes = topology.nodes().stream()
+                .filter(node ->
+                        members.has(node.name()) && !node.raftProxyPorts().isEmpty());
+        Stream.concat(nodes.stream(), proxiedNodes)
+                .distinct()
+                .forEach(node -> entries.add(ClusterConfig.describeNode(node)));
         sendRequest(gateway, "POST", NODES_PATH, Json.MAPPER.writeValueAsString(Map.of("nodes", entries)));
         nodes.stream()
                 .filter(node -> !members.has(node.name()))

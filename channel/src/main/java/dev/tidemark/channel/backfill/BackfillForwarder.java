@@ -242,7 +242,11 @@ public final class BackfillForwarder implements AutoCloseable {
 
     private void closeInterval() {
         long nowNanos = context.loop().getNanoTime();
-        sources = sourceFilter.selectSources(route.listBackfillSources());
+        sources = sourceFilter.selectSources(
+                route.listBackfillSources(),
+                source -> liveSender != null
+                        && context.getTopology()
+                                .areInSameRegion(source.address().node(), liveSender.node()));
         bulkDelay.retainSenders(sources.stream().map(Source::address).toList());
         liveDelay.retainSenders(sources.isEmpty() || liveSender == null ? List.of() : List.of(liveSender));
         double liveQueueSeconds = liveDelay.closeInterval(false) / NANOS_PER_SECOND;

@@ -40,10 +40,11 @@ final class BackfillSourceFilter {
         }
     }
 
-    List<Source> selectSources(List<Source> sources) {
+    /** {@code isNearest} accepts the sources in the region from which the live stream comes. */
+    List<Source> selectSources(List<Source> sources, Predicate<Source> isNearest) {
         failuresBySource.values().removeIf(period -> loop.getNanoTime() - period.endNanos() > RETRY_DELAY.toNanos());
         return preferSources(
-                preferSources(sources, this::isWorking),
+                preferSources(preferSources(sources, this::isWorking), isNearest),
                 source -> !source.status().upstream().reachesLeader());
     }
 

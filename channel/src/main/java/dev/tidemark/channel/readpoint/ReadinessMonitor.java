@@ -45,7 +45,9 @@ final class ReadinessMonitor {
         return streamRegionNodes()
                 .filter(node -> (needsHeartbeats(node) && !context.endpoint().isResponsive(node.name()))
                         || (node.hasRole(Role.INDEX) && !hasReportedReplicas.test(node.name()))
-                        || !streamRecoveringRoles(node).allMatch(recoveredRoles::contains))
+                        || !streamRecoveringRoles(node)
+                                .filter(address -> context.getTopology().servesAs(node, address.role()))
+                                .allMatch(recoveredRoles::contains))
                 .map(NodeSpec::name)
                 .toList();
     }

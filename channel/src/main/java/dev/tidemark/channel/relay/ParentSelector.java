@@ -319,10 +319,18 @@ final class ParentSelector {
         boolean parentLate = isLocalParentLate(parent);
         List<String> slowLogNodes = PeerMonitor.findSlowNodes(
                 logNodes, List.of(), context.getTopology().listLogNodes().size());
+        Predicate<Source> isInBestRegion = new LogRegionSelector(context, subscriber)
+                .selectRegion(
+                        currentLogNodes.stream()
+                                .filter(source ->
+                                        !slowLogNodes.contains(source.address().node()))
+                                .toList(),
+                        parent);
         Stream<Source> direct = logNodes.stream()
                 .filter(sendsBacklog.or(currentLogNodes::contains))
                 .sorted(Comparator.comparing((Source source) ->
                                 slowLogNodes.contains(source.address().node()))
+                        .thenComparing(source -> !isInBestRegion.test(source))
                         .thenComparing(source -> parentLate && source.address().equals(parent))
                         .thenComparing(source -> !(busy ? source.address().equals(parent) : sendsBacklog.test(source)))
                         .thenComparing(source -> source.status().upstream().reachesLeader() == prefersFollowers)

@@ -26,6 +26,7 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -96,7 +97,10 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                 .findFirst()
                 .flatMap(topology::findNode)
                 .map(NodeSpec::region)
-                .orElse(upstream.connected() ? topology.homeRegion() : null);
+                .orElse(
+                        upstream.connected()
+                                ? Objects.requireNonNullElse(upstream.logRegion(), topology.homeRegion())
+                                : null);
         return new LinkStatus(
                 findParent().map(source -> source.address().node()).orElse(null),
                 parentRegion,
@@ -121,11 +125,15 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
             closeStream(predecessor);
             InboundStream replaced = active;
             context.loop().schedule(MAX_OVERLAP, () -> closeStream(replaced));
-            // The log nodes share one WAN link, on which two streams of a busy log would both lose packets.
+            // The log nodes of a region share one WAN link, on which two streams of a busy log would both lose packets.
             if (replaced != null
                     && publisher.isBusy()
                     && isFromRemoteLogNode(replaced)
-                    && isFromRemoteLogNode(stream)) {
+                    && isFromRemoteLogNode(stream)
+                    && context.getTopology()
+                            .areInSameRegion(
+                                    replaced.getSource().node(),
+                                    stream.getSource().node())) {
                 replaced.close();
             }
             predecessor = replaced;
@@ -301,13 +309,14 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
             path.addFirst(parent.address().node());
         }
         return new Upstream(
-                above.connected(),
-                above.reachesLeader() || (parent.address().role() == Role.LOG && selector.reachesLeader()),
-                !isPeer(parent.address()),
-                selector.getAccess(),
-                List.copyOf(path),
-                above.roundTripNanos() + parent.getRoundTripNanos(),
-                selector.getReachableSeqNo());
+                        above.connected(),
+                        above.reachesLeader() || (parent.address().role() == Role.LOG && selector.reachesLeader()),
+                        !isPeer(parent.address()),
+                        selector.getAccess(),
+                        List.copyOf(path),
+                        above.roundTripNanos() + parent.getRoundTripNanos(),
+                        selector.getReachableSeqNo())
+                .withLogRegion(above.logRegion());
     }
 
     /** Returns the source of the active stream, while it is reachable. */

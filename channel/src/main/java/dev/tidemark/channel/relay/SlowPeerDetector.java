@@ -44,7 +44,7 @@ final class SlowPeerDetector {
     SlowPeerDetector(RoleContext context, SegmentLog log) {
         this.log = log;
         loop = context.loop();
-        peerMonitor = new PeerMonitor(loop);
+        peerMonitor = new PeerMonitor(context);
         suspectedSource = new SuspectedSource(loop);
         baselineProgress = new ProgressTracker(loop, Source::getProgressSeqNo);
         backlogProgress = new ProgressTracker(loop, Source::getProgressSeqNo, LivenessTimeouts.MAX_STREAM_LAG);

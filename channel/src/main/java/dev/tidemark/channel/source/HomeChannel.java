@@ -60,9 +60,13 @@ public final class HomeChannel implements AutoCloseable {
         headSeqNo = log.getHeadSeqNo();
         recoveredSeqNo = headSeqNo;
         recoveredHistory = log.getHistory();
-        peerMonitor = new PeerMonitor(context.loop());
+        peerMonitor = new PeerMonitor(context);
         publisher = new Publisher(
-                context, log, () -> Upstream.ofLogNode(leader).withSlowPeers(peerMonitor.listSlowPeers()));
+                context,
+                log,
+                () -> Upstream.ofLogNode(leader)
+                        .withLogRegion(context.node().region())
+                        .withSlowPeers(peerMonitor.listSlowPeers()));
         subscriber = new Subscriber(context);
         repair = new HoleRepair(log, subscriber);
         PacedBackfillRequest.registerSource(context);

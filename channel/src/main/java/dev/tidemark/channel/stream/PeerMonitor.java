@@ -3,6 +3,7 @@ package dev.tidemark.channel.stream;
 import dev.tidemark.channel.stream.Subscriber.Source;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.LivenessTimeouts;
+import dev.tidemark.transport.RoleContext;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +15,14 @@ import java.util.stream.Stream;
  * source's peers do not share that link. See journal/standby-parent.md. Confined to the event loop.
  */
 public final class PeerMonitor {
+    private final RoleContext context;
     private final EventLoop loop;
     private final ProgressTracker ownProgress;
     private final Map<String, Long> reportNanosByPeer = new TreeMap<>();
 
-    public PeerMonitor(EventLoop loop) {
-        this.loop = loop;
+    public PeerMonitor(RoleContext context) {
+        this.context = context;
+        loop = context.loop();
         ownProgress = new ProgressTracker(loop, Source::getProgressSeqNo);
     }
 
@@ -39,7 +42,7 @@ public final class PeerMonitor {
         return slowNodes.size() < groupSize ? slowNodes : List.of();
     }
 
-    /** Compares the last statuses of {@code peers}, however old, with each other and with this node. Call it just before each poll. */
+    /** Compares the last statuses of {@code peers}, however old, with those of their own region, this node included. Call it just before each poll. */
     public void comparePeers(List<Source> peers, long ownHeadSeqNo) {
         long nowNanos = loop.getNanoTime();
         long expiryNanos = loop.scaleTimeout(LivenessTimeouts.SLOW_PEER_EXPIRY.toNanos());
@@ -50,8 +53,13 @@ public final class PeerMonitor {
         for (Source peer : peers) {
             boolean late = peers.stream()
                     .anyMatch(
-                            other -> other.status().echoNanos() - peer.status().echoNanos() > maxDelayNanos);
-            if (late || !ownProgress.isCurrent(peer.getProgressSeqNo())) {
+                            other -> other.status().echoNanos() - peer.status().echoNanos() > maxDelayNanos
+                                    && context.getTopology()
+                                            .areInSameRegion(
+                                                    other.address().node(),
+                                                    peer.address().node()));
+            if (late
+                    || (context.isInRegion(peer.address().node()) && !ownProgress.isCurrent(peer.getProgressSeqNo()))) {
                 reportNanosByPeer.put(peer.address().node(), nowNanos);
             }
         }

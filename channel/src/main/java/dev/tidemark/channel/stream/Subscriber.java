@@ -211,6 +211,11 @@ public final class Subscriber implements AutoCloseable {
                                         < timeoutNanos);
     }
 
+    /** Returns the recent round trip to {@code source} without any queue. */
+    public long getMinimumRoundTripNanos(Source source) {
+        return updateMinimumRoundTrip(source.address(), source.getRoundTripNanos());
+    }
+
     private long updateMinimumRoundTrip(Address address, long roundTripNanos) {
         return roundTrips
                 .computeIfAbsent(address, _ -> new RunningMinimum())

@@ -2,6 +2,7 @@ package dev.tidemark.channel.stream;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a source gets its records.
@@ -15,6 +16,7 @@ import java.util.Objects;
  * @param reachableSeqNo the highest position of the sources from which a relay could pull that copy, or 0
  * @param registerEmpty always true, so that a relay of release 0.3.0 does not assume that the source's disk is current
  * @param slowPeers the members of the source's group that it finds slow, as in {@link PeerMonitor}; release 0.3.0 omits it
+ * @param logRegion the region of the log node, if known
  */
 public record Upstream(
         boolean connected,
@@ -25,7 +27,8 @@ public record Upstream(
         long roundTripNanos,
         long reachableSeqNo,
         boolean registerEmpty,
-        List<String> slowPeers) {
+        List<String> slowPeers,
+        @Nullable String logRegion) {
     public static final Upstream NONE = new Upstream(false, false, false, Access.NONE, List.of(), 0, 0);
 
     /** From best to worst. */
@@ -51,7 +54,17 @@ public record Upstream(
             List<String> path,
             long roundTripNanos,
             long reachableSeqNo) {
-        this(connected, reachesLeader, pullsWanCopy, access, path, roundTripNanos, reachableSeqNo, true, List.of());
+        this(
+                connected,
+                reachesLeader,
+                pullsWanCopy,
+                access,
+                path,
+                roundTripNanos,
+                reachableSeqNo,
+                true,
+                List.of(),
+                null);
     }
 
     public Upstream withSlowPeers(List<String> peers) {
@@ -64,7 +77,22 @@ public record Upstream(
                 roundTripNanos,
                 reachableSeqNo,
                 registerEmpty,
-                peers);
+                peers,
+                logRegion);
+    }
+
+    public Upstream withLogRegion(@Nullable String region) {
+        return new Upstream(
+                connected,
+                reachesLeader,
+                pullsWanCopy,
+                access,
+                path,
+                roundTripNanos,
+                reachableSeqNo,
+                registerEmpty,
+                slowPeers,
+                region);
     }
 
     public static Upstream ofLogNode(boolean leader) {

@@ -3,7 +3,6 @@ package dev.tidemark.channel.uplink;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
@@ -39,6 +38,9 @@ public final class RoutingHomeClient implements HomeClient {
      * write would fill the log nodes' network and CPU just when a new leader needs them (journal/failover.md).
      */
     private static final long DISCOVERY_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+    /** A minority of the log nodes may still include the leader, or have a way to it. */
+    private static final int MAX_ISOLATED_ATTEMPT_COUNT = 3;
 
     private final RoleContext context;
     private final AtomicLong lastDiscoveryNanos;
@@ -98,17 +100,28 @@ public final class RoutingHomeClient implements HomeClient {
         return null;
     }
 
-    /** Returns the log nodes, and {@code leader} even if it is drained: it leads until its removal from the Raft group begins. */
+    /** Returns the log nodes, and {@code leader} even if it is drained or a spare: it leads until its removal from the Raft group begins. */
     private List<String> listCandidates(String leader) {
         Topology topology = context.getTopology();
         return topology.nodes().stream()
-                .filter(node -> node.hasRole(Role.LOG))
+                .filter(node -> topology.servesAs(node, Role.LOG)
+                        || (node.hasRole(Role.LOG) && node.name().equals(leader)))
                 .map(NodeSpec::name)
-                .filter(node -> node.equals(leader) || topology.getState(node) != NodeState.DRAINED)
                 .toList();
     }
 
-    /** Returns whether the calls of this client have found no way to a log node for the whole timeout. */
+    /** Returns whether the log nodes that this node reaches know no leader and cannot elect one, as in a region that is cut off from the others. */
+    private boolean isIsolatedWithMinority() {
+        if (!leaderUnknown
+                || !routeToHome.isEmpty()
+                || context.getTopology().listLogRegions().size() == 1) {
+            return false;
+        }
+        List<String> logNodes = context.getTopology().listLogNodes();
+        return 2 * logNodes.stream().filter(context.endpoint()::isResponsive).count() <= logNodes.size();
+    }
+
+    /** Returns whether the calls of this client have found no way to a leader for the whole timeout. */
     private boolean recordMissingRoute() {
         long nowNanos = context.loop().getNanoTime();
         Long sinceNanos = unreachableSinceNanos;
@@ -153,6 +166,7 @@ public final class RoutingHomeClient implements HomeClient {
         private final Duration timeout;
         private final long deadlineNanos;
         private volatile boolean redirected;
+        private int isolatedAttemptCount;
 
         Call(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
             this.lane = lane;
@@ -170,20 +184,19 @@ public final class RoutingHomeClient implements HomeClient {
                 return;
             }
             Address target = selectTarget();
-            if (target == null) {
-                if (recordMissingRoute()) {
-                    result.completeExceptionally(new ApiException(
-                            503,
-                            "unavailable_exception",
-                            "home is unreachable from region [" + context.node().region() + "]",
-                            new NoRouteToHostException()));
-                } else {
-                    context.loop().schedule(RETRY_DELAY, this::startAttempt);
-                }
+            boolean admitted = target != null && (idempotent || tryAdmitWrite());
+            if (target != null && !isIsolatedWithMinority()) {
+                unreachableSinceNanos = null;
+            } else if (recordMissingRoute() && (!admitted || ++isolatedAttemptCount > MAX_ISOLATED_ATTEMPT_COUNT)) {
+                result.completeExceptionally(new ApiException(
+                        503,
+                        "unavailable_exception",
+                        "home is unreachable from region [" + context.node().region() + "]"
+                                + (target == null ? "" : ": no majority of the log nodes answers"),
+                        new NoRouteToHostException()));
                 return;
             }
-            unreachableSinceNanos = null;
-            if (!idempotent && !tryAdmitWrite()) {
+            if (target == null || !admitted) {
                 context.loop().schedule(RETRY_DELAY, this::startAttempt);
                 return;
             }

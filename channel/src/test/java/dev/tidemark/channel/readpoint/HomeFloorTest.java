@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
@@ -75,7 +76,11 @@ class HomeFloorTest {
         region.homeHistory = region.homeHistory.appendEpoch(History.createRollbackEpochId(8), 1_000_000);
         region.catalog = pointCatalog.withHistory(region.homeHistory);
         region.commitTopology(_ -> new Topology(
-                "us", region.catalog.topology().nodes(), Map.of(drainedRelay, NodeState.DRAINING), Map.of()));
+                "us",
+                region.catalog.topology().nodes(),
+                Map.of(drainedRelay, NodeState.DRAINING),
+                Map.of(),
+                LogMembership.DEFAULT));
         region.catalog = pointCatalog;
         region.simulation.runFor(Duration.ofSeconds(1));
         region.network.getProcess("relay-2").kill();

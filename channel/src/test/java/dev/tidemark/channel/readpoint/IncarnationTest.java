@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.readpoint.RegisterProtocol.Exchange;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -77,7 +78,8 @@ class IncarnationTest {
                 "us",
                 region.catalog.topology().nodes(),
                 Map.of("relay-1", NodeState.DRAINING, "relay-2", NodeState.DRAINING),
-                Map.of()));
+                Map.of(),
+                LogMembership.DEFAULT));
         region.reportedStatuses.clear();
         region.simulation.runFor(RECOVERY_TIME);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
@@ -55,8 +56,12 @@ class ServedHistoryTest {
         region.network.getProcess("index-2").kill();
         region.simulation.runFor(Duration.ofSeconds(1));
         restartRelaysEmpty(new History(List.of(new History.Epoch(8, 1))));
-        region.commitTopology(_ ->
-                new Topology("us", region.catalog.topology().nodes(), Map.of("index-1", NodeState.DRAINING), Map.of()));
+        region.commitTopology(_ -> new Topology(
+                "us",
+                region.catalog.topology().nodes(),
+                Map.of("index-1", NodeState.DRAINING),
+                Map.of(),
+                LogMembership.DEFAULT));
         region.simulation.runFor(Duration.ofSeconds(12));
         assertThat(region.reportedStatuses.getLast().link().needsReseed()).isTrue();
 

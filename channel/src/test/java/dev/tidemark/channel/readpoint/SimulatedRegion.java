@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -133,8 +134,12 @@ final class SimulatedRegion {
     }
 
     void commitVotingSet(LongFunction<VotingSet> factory) {
-        commitTopology(seqNo ->
-                new Topology("us", catalog.topology().nodes(), Map.of(), Map.of(REGION, factory.apply(seqNo))));
+        commitTopology(seqNo -> new Topology(
+                "us",
+                catalog.topology().nodes(),
+                Map.of(),
+                Map.of(REGION, factory.apply(seqNo)),
+                LogMembership.DEFAULT));
     }
 
     void commitTopology(LongFunction<Topology> factory) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Batch;
@@ -25,7 +26,8 @@ class RelayMembershipTest {
                 "home",
                 channel.topology.nodes(),
                 Map.of("eu-1", NodeState.DRAINING, "eu-2", NodeState.DRAINING),
-                channel.topology.votingSets()));
+                channel.topology.votingSets(),
+                LogMembership.DEFAULT));
         assertThat(channel.isCurrent("eu-3")).isFalse();
 
         channel.announceTopology("eu-3", drain.findCatalog().orElseThrow());

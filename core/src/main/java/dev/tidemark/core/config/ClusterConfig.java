@@ -74,6 +74,9 @@ public record ClusterConfig(String clusterId, Topology topology, Settings settin
         if (!node.proxyPorts().isEmpty()) {
             entries.put("proxy_ports", new TreeMap<>(node.proxyPorts()));
         }
+        if (!node.raftProxyPorts().isEmpty()) {
+            entries.put("raft_proxy_ports", new TreeMap<>(node.raftProxyPorts()));
+        }
         if (node.weight() != null) {
             entries.put("weight", node.weight());
         }

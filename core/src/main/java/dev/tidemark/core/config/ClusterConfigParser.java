@@ -67,28 +67,24 @@ public final class ClusterConfigParser {
         if (!topology.listRegions().contains(homeRegion)) {
             throw home.createError("no node is in region [" + homeRegion + "]; regions: " + topology.listRegions());
         }
-        validateRoles(nodeList, topology);
-        return topology;
-    }
-
-    private static void validateRoles(YamlValue nodeList, Topology topology) {
-        List<YamlValue> items = nodeList.listItems();
-        for (int i = 0; i < items.size(); i++) {
-            NodeSpec node = topology.nodes().get(i);
-            if (node.hasRole(Role.LOG) && !node.region().equals(topology.homeRegion())) {
-                throw items.get(i)
-                        .getEntry("roles")
-                        .createError("a log node must be in the home region [" + topology.homeRegion() + "]");
-            }
-        }
         topology.findUnmetRoleMinimum().ifPresent(unmetMinimum -> {
             throw nodeList.createError(unmetMinimum);
         });
+        return topology;
     }
 
     private static NodeSpec parseNode(YamlValue item) {
-        item.rejectUnknownKeys(
-                List.of("name", "region", "roles", "host", "port", "raft_port", "http_port", "proxy_ports", "weight"));
+        item.rejectUnknownKeys(List.of(
+                "name",
+                "region",
+                "roles",
+                "host",
+                "port",
+                "raft_port",
+                "http_port",
+                "proxy_ports",
+                "raft_proxy_ports",
+                "weight"));
         List<Role> roles = item.getEntry("roles").listItems().stream()
                 .map(role -> role.parseScalar(ClusterConfigParser::parseRole))
                 .distinct()
@@ -96,11 +92,6 @@ public final class ClusterConfigParser {
         if (roles.isEmpty()) {
             throw item.getEntry("roles").createError("expected at least one role");
         }
-        Map<String, Integer> proxyPorts = new TreeMap<>();
-        item.findEntry("proxy_ports")
-                .map(YamlValue::listEntries)
-                .orElse(Map.of())
-                .forEach((region, port) -> proxyPorts.put(region, port.parseScalar(ClusterConfigParser::parsePort)));
         return new NodeSpec(
                 item.getEntry("name").parseScalar(ClusterConfigParser::parseName),
                 item.getEntry("region").parseScalar(ClusterConfigParser::parseName),
@@ -109,10 +100,19 @@ public final class ClusterConfigParser {
                 readPort(item.findEntry("port"), DEFAULT_TRANSPORT_PORT),
                 readRolePort(item.findEntry("raft_port"), roles, Role.LOG, DEFAULT_RAFT_PORT),
                 readRolePort(item.findEntry("http_port"), roles, Role.GATEWAY, DEFAULT_HTTP_PORT),
-                proxyPorts,
+                readPortsByRegion(item.findEntry("proxy_ports")),
+                readPortsByRegion(item.findEntry("raft_proxy_ports")),
                 item.findEntry("weight")
                         .map(weight -> readWeight(weight, roles))
                         .orElse(null));
+    }
+
+    private static Map<String, Integer> readPortsByRegion(Optional<YamlValue> value) {
+        Map<String, Integer> ports = new TreeMap<>();
+        value.map(YamlValue::listEntries)
+                .orElse(Map.of())
+                .forEach((region, port) -> ports.put(region, port.parseScalar(ClusterConfigParser::parsePort)));
+        return ports;
     }
 
     private static int readWeight(YamlValue value, List<Role> roles) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpPort the HTTP port of a gateway, otherwise 0
  * @param proxyPorts for each region whose nodes connect through a WAN emulator on {@code host}, the port that they
  *     use instead of {@code port}
+ * @param raftProxyPorts the same for {@code raftPort}
  * @param weight the share of its region's replicas that an index node holds, or null for {@link #DEFAULT_WEIGHT}
  */
 public record NodeSpec(
@@ -30,8 +32,13 @@ public record NodeSpec(
         int raftPort,
         int httpPort,
         Map<String, Integer> proxyPorts,
+        @JsonInclude(Include.NON_EMPTY) Map<String, Integer> raftProxyPorts,
         @JsonInclude(Include.NON_NULL) @Nullable Integer weight) {
     public static final int DEFAULT_WEIGHT = 100;
+
+    public NodeSpec {
+        raftProxyPorts = Objects.requireNonNullElse(raftProxyPorts, Map.of());
+    }
 
     /** Creates a node with the default weight. */
     public NodeSpec(
@@ -43,7 +50,7 @@ public record NodeSpec(
             int raftPort,
             int httpPort,
             Map<String, Integer> proxyPorts) {
-        this(name, region, roles, host, port, raftPort, httpPort, proxyPorts, null);
+        this(name, region, roles, host, port, raftPort, httpPort, proxyPorts, Map.of(), null);
     }
 
     public int resolveWeight() {
@@ -61,11 +68,15 @@ public record NodeSpec(
     }
 
     public NodeSpec withProxyPorts(Map<String, Integer> ports) {
-        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, ports, weight);
+        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, ports, raftProxyPorts, weight);
+    }
+
+    public NodeSpec withRaftProxyPorts(Map<String, Integer> ports) {
+        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, proxyPorts, ports, weight);
     }
 
     public NodeSpec withWeight(@Nullable Integer newWeight) {
-        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, proxyPorts, newWeight);
+        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, proxyPorts, raftProxyPorts, newWeight);
     }
 
     /** Returns, by name, the properties that cannot change while the node is a member. */
@@ -81,6 +92,7 @@ public record NodeSpec(
     public Optional<String> claimAddresses(Map<String, String> ownersByAddress) {
         List<Integer> ports = new ArrayList<>(List.of(port, raftPort, httpPort));
         ports.addAll(proxyPorts.values());
+        ports.addAll(raftProxyPorts.values());
         for (int claimedPort : ports) {
             String address = host + ":" + claimedPort;
             String owner = claimedPort == 0 ? null : ownersByAddress.putIfAbsent(address, name);

@@ -2,6 +2,7 @@ package dev.tidemark.core.config;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -9,18 +10,48 @@ import java.util.stream.Stream;
 /**
  * The regions and nodes of a cluster. The configuration file seeds it; afterwards the catalog holds it.
  *
+ * @param homeRegion the region whose log nodes lead whenever one of them can
  * @param nodes in the order in which they were configured or added
  * @param nodeStates by node, for those that are not active
  * @param votingSets by region. Without an entry, the region's first three relays hold its read point.
  */
 public record Topology(
-        String homeRegion, List<NodeSpec> nodes, Map<String, NodeState> nodeStates, Map<String, VotingSet> votingSets) {
+        String homeRegion,
+        List<NodeSpec> nodes,
+        Map<String, NodeState> nodeStates,
+        Map<String, VotingSet> votingSets,
+        LogMembership logMembership) {
     public static final int VOTING_RELAY_COUNT = 3;
-    private static final int MIN_LOG_NODE_COUNT = 3;
+    public static final int MIN_LOG_NODE_COUNT = 3;
+
+    public Topology {
+        // Topologies of release 0.3.0 and earlier lack this component.
+        logMembership = Objects.requireNonNullElse(logMembership, LogMembership.DEFAULT);
+    }
 
     /** Creates the topology of a new cluster. */
     public Topology(String homeRegion, List<NodeSpec> nodes) {
-        this(homeRegion, nodes, Map.of(), Map.of());
+        this(homeRegion, nodes, Map.of(), Map.of(), LogMembership.DEFAULT);
+    }
+
+    public Topology withHomeRegion(String region) {
+        return new Topology(region, nodes, nodeStates, votingSets, logMembership);
+    }
+
+    public Topology withNodes(List<NodeSpec> newNodes) {
+        return new Topology(homeRegion, newNodes, nodeStates, votingSets, logMembership);
+    }
+
+    public Topology withNodeStates(Map<String, NodeState> states) {
+        return new Topology(homeRegion, nodes, states, votingSets, logMembership);
+    }
+
+    public Topology withVotingSets(Map<String, VotingSet> sets) {
+        return new Topology(homeRegion, nodes, nodeStates, sets, logMembership);
+    }
+
+    public Topology withLogMembership(LogMembership membership) {
+        return new Topology(homeRegion, nodes, nodeStates, votingSets, membership);
     }
 
     public Optional<NodeSpec> findNode(String name) {
@@ -31,6 +62,14 @@ public record Topology(
         return findNode(name).orElseThrow(() -> new IllegalArgumentException("unknown node [" + name + "]"));
     }
 
+    public Optional<String> findRegion(String node) {
+        return findNode(node).map(NodeSpec::region);
+    }
+
+    public boolean areInSameRegion(String node, String otherNode) {
+        return findRegion(node).equals(findRegion(otherNode));
+    }
+
     public NodeState getState(String node) {
         return nodeStates.getOrDefault(node, NodeState.ACTIVE);
     }
@@ -39,14 +78,23 @@ public record Topology(
         return nodes.stream().map(NodeSpec::region).distinct().toList();
     }
 
-    /** Returns the names of the nodes of {@code region} that have {@code role} and are not drained. */
+    /** Returns the names of the nodes of {@code region} that serve as {@code role}. */
     public List<String> listNodes(String region, Role role) {
         return nodes.stream()
-                .filter(node -> node.region().equals(region)
-                        && node.hasRole(role)
-                        && getState(node.name()) != NodeState.DRAINED)
+                .filter(node -> node.region().equals(region) && servesAs(node, role))
                 .map(NodeSpec::name)
                 .toList();
+    }
+
+    /** Returns whether {@code node} has {@code role}, and is neither drained nor a spare in it. */
+    public boolean servesAs(NodeSpec node, Role role) {
+        return node.hasRole(role)
+                && getState(node.name()) != NodeState.DRAINED
+                && !(role == Role.LOG && isSpareLogNode(node.name()));
+    }
+
+    public boolean isSpareLogNode(String node) {
+        return logMembership.spareNodes().contains(node);
     }
 
     /** Returns the nodes that may be assigned further replicas or votes as {@code role}. */
@@ -56,8 +104,22 @@ public record Topology(
                 .toList();
     }
 
+    /** Returns the nodes of all regions that are to be members of the Raft group. */
     public List<String> listLogNodes() {
+        return streamLogNodes().map(NodeSpec::name).toList();
+    }
+
+    public List<String> listHomeLogNodes() {
         return listNodes(homeRegion, Role.LOG);
+    }
+
+    /** Returns the regions of {@link #listLogNodes}. */
+    public List<String> listLogRegions() {
+        return streamLogNodes().map(NodeSpec::region).distinct().toList();
+    }
+
+    private Stream<NodeSpec> streamLogNodes() {
+        return nodes.stream().filter(node -> servesAs(node, Role.LOG));
     }
 
     /** Returns this topology with the log nodes of {@code other} that it lacks or has drained, in that role only. */
@@ -70,20 +132,22 @@ public record Topology(
         Stream<NodeSpec> addedNodes = addedNames.stream()
                 .map(other::getNode)
                 .map(node -> new NodeSpec(
-                        node.name(),
-                        node.region(),
-                        List.of(Role.LOG),
-                        node.host(),
-                        node.port(),
-                        node.raftPort(),
-                        0,
-                        node.proxyPorts()));
+                                node.name(),
+                                node.region(),
+                                List.of(Role.LOG),
+                                node.host(),
+                                node.port(),
+                                node.raftPort(),
+                                0,
+                                node.proxyPorts())
+                        .withRaftProxyPorts(node.raftProxyPorts()));
         return new Topology(
                 homeRegion,
                 Stream.concat(nodes.stream().filter(node -> !addedNames.contains(node.name())), addedNodes)
                         .toList(),
                 states,
-                votingSets);
+                votingSets,
+                logMembership.removeSpareNodes(other.listLogNodes()::contains));
     }
 
     /** Returns {@link VotingSet#UNKNOWN} for a region that is not in the topology. */
@@ -101,12 +165,20 @@ public record Topology(
         return getVotingSet(region).listRelays();
     }
 
+    /** Home needs one log node, and as many more as the other regions lack for a group. */
     public int getMinimumNodeCount(String region, Role role) {
         return switch (role) {
-            case LOG -> region.equals(homeRegion) ? MIN_LOG_NODE_COUNT : 0;
+            case LOG ->
+                region.equals(homeRegion) ? Math.max(1, MIN_LOG_NODE_COUNT - countActiveLogNodesOutsideHome()) : 0;
             case RELAY -> VOTING_RELAY_COUNT;
             case INDEX, GATEWAY -> 1;
         };
+    }
+
+    private int countActiveLogNodesOutsideHome() {
+        return (int) streamLogNodes()
+                .filter(node -> !node.region().equals(homeRegion) && getState(node.name()) == NodeState.ACTIVE)
+                .count();
     }
 
     /** Describes the first role for which a region has too few active nodes. */

@@ -20,7 +20,8 @@ class ClusterConfigTest {
             nodes:
               - {name: a, region: east, roles: [log, relay, index, gateway], host: 127.0.0.1}
               - {name: b, region: east, roles: [log, relay], host: 127.0.0.2, port: 7000}
-              - {name: c, region: east, roles: [relay, log], host: "::1", proxy_ports: {west: 7001}}
+              - {name: c, region: east, roles: [relay, log], host: "::1", proxy_ports: {west: 7001},
+                 raft_proxy_ports: {west: 7002}}
             settings:
               stale_after: 5s
               limits:
@@ -54,7 +55,7 @@ class ClusterConfigTest {
             [log, relay]      | [log, rely]       | :5: [nodes.1.roles.1]: expected one of [log, relay, index, gateway]
             [log, relay]      | [relay]           | :3: [nodes]: expected at least 3 with role [log] in region [
             [log, relay]      | [log]             | :3: [nodes]: expected at least 3 with role [relay] in region [east]
-            b, region: east   | b, region: west   | :5: [nodes.1.roles]: a log node must be in the home region
+            b, region: east   | b, region: west   | :3: [nodes]: expected at least 3 with role [relay] in region [east]
             stale_after: 5s   | stale_after: 5    | :8: [settings.stale_after]: setting [stale_after]: expected
             stale_after: 5s   | stale_afer: 5s    | unknown setting [stale_afer]; the closest is [stale_after]
             stale_after: 5s   | limits.max_id_bytes: 1 | :10: [settings.limits.max_id_bytes]: duplicate key

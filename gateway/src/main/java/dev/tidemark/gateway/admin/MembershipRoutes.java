@@ -18,6 +18,7 @@ import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
 import dev.tidemark.protocol.home.GetNodesRequest.NodeList;
 import dev.tidemark.protocol.home.GetNodesRequest.NodeStatus;
+import dev.tidemark.protocol.home.MoveHomeRequest;
 import dev.tidemark.protocol.home.RemoveNodeRequest;
 import dev.tidemark.protocol.home.RemoveRegionRequest;
 import java.util.List;
@@ -43,6 +44,9 @@ public record MembershipRoutes(HomeCalls home) {
                 createChangeRoute(
                         "DELETE /_cluster/nodes/{node}",
                         request -> new RemoveNodeRequest(request.getPathVariable("{node}"))),
+                createChangeRoute(
+                        "POST /_cluster/regions/{region}/_move_home",
+                        request -> new MoveHomeRequest(request.getPathVariable("{region}"))),
                 createChangeRoute(
                         "DELETE /_cluster/regions/{region}",
                         request -> new RemoveRegionRequest(request.getPathVariable("{region}"))));
@@ -78,6 +82,7 @@ public record MembershipRoutes(HomeCalls home) {
                 .createObjectNode()
                 .put("cluster_version", list.clusterVersion().getLabel());
         body.set("upgrade_awaits", Json.MAPPER.valueToTree(list.awaitedNodes()));
+        body.put("home_move_blocker", list.homeMoveBlocker());
         ObjectNode nodes = body.putObject("nodes");
         for (NodeStatus node : list.nodes()) {
             ObjectNode entry = Json.MAPPER.valueToTree(ClusterConfig.describeNode(node.spec()));
@@ -85,6 +90,7 @@ public record MembershipRoutes(HomeCalls home) {
                     .put("safe_to_stop", node.state() == NodeState.DRAINED)
                     .put("available", node.available())
                     .put("voting_relay", node.votingRelay())
+                    .put("spare_log_node", node.spareLogNode())
                     .put("replica_count", node.replicaCount())
                     .put("drain_blocker", node.drainBlocker())
                     .put(

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Compares replicas with the home store over the whole hash space, a few bounded ranges at a time. Thread-safe. */
 final class VerifyPass {
@@ -168,12 +169,16 @@ final class VerifyPass {
         return failure instanceof ApiException error && error.getStatus() == status;
     }
 
-    /** Selects the responsive log nodes round-robin, which spreads the scans. */
+    /** Selects the responsive log nodes round-robin, which spreads the scans. It prefers those of this region. */
     private Address selectLogNode() {
         List<String> nodes = context.getTopology().listLogNodes();
         List<String> responsive =
                 nodes.stream().filter(context.endpoint()::isResponsive).toList();
-        List<String> candidates = responsive.isEmpty() ? nodes : responsive;
+        List<String> candidates = Stream.of(
+                        responsive.stream().filter(context::isInRegion).toList(), responsive)
+                .filter(list -> !list.isEmpty())
+                .findFirst()
+                .orElse(nodes);
         return new Address(candidates.get(Math.floorMod(nextLogNode.getAndIncrement(), candidates.size())), Role.LOG);
     }
 }

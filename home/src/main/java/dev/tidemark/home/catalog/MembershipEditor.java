@@ -2,6 +2,7 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Rebuild;
@@ -49,14 +50,17 @@ public final class MembershipEditor {
             NodeSpec previous = nodes.put(node.name(), node);
             if (previous != null
                     && !previous.withProxyPorts(node.proxyPorts())
+                            .withRaftProxyPorts(node.raftProxyPorts())
                             .withWeight(node.weight())
                             .equals(node)) {
                 throw ApiException.illegalArgument("node [" + node.name() + "] exists with another region, roles or "
                         + "address; add the new node under another name, or drain and remove the old one first");
             }
-            if (node.hasRole(Role.LOG) && !node.region().equals(topology.homeRegion())) {
-                throw ApiException.illegalArgument(
-                        "log node [" + node.name() + "] must be in the home region [" + topology.homeRegion() + "]");
+            if (node.hasRole(Role.LOG)
+                    && !node.region().equals(topology.homeRegion())
+                    && !catalog.supports(ClusterVersion.V0_4)) {
+                throw ApiException.illegalArgument("log node [" + node.name() + "] must be in the home region ["
+                        + topology.homeRegion() + "] until every node runs release 0.4.0");
             }
         }
         List<NodeSpec> nodeList = List.copyOf(nodes.values());
@@ -68,7 +72,7 @@ public final class MembershipEditor {
         Map<String, VotingSet> votingSets = new TreeMap<>(topology.votingSets());
         newRegions.forEach(region -> votingSets.put(
                 region, VotingSet.createInitial(editor.seqNo(), extended.listNodes(region, Role.RELAY))));
-        Topology next = new Topology(topology.homeRegion(), nodeList, topology.nodeStates(), votingSets);
+        Topology next = topology.withNodes(nodeList).withVotingSets(votingSets);
         checkRoles(next, "cannot add the nodes");
         Catalog result = createCatalog(next, catalog.indexes());
         for (String region : newRegions) {
@@ -107,14 +111,11 @@ public final class MembershipEditor {
         if (region.equals(topology.homeRegion())) {
             throw ApiException.illegalArgument("region [" + region + "] is the home region, and cannot be removed");
         }
-        if (!topology.listRegions().contains(region)) {
-            throw new ApiException(
-                    404,
-                    "resource_not_found_exception",
-                    "unknown region [" + region + "]; expected one of " + topology.listRegions());
-        }
+        checkRegion(topology, region);
+        Topology next = removeNodes(node -> node.region().equals(region), removeKey(topology.votingSets(), region));
+        checkRoles(next, "cannot remove region [" + region + "] before a log node is added");
         return createCatalog(
-                removeNodes(node -> node.region().equals(region), removeKey(topology.votingSets(), region)),
+                next,
                 catalog.indexes().stream()
                         .map(index -> removeRegion(index, region))
                         .toList());
@@ -174,18 +175,14 @@ public final class MembershipEditor {
     Catalog setVotingSet(String region, VotingSet votingSet) {
         Map<String, VotingSet> votingSets = new TreeMap<>(topology.votingSets());
         votingSets.put(region, votingSet);
-        return createCatalog(
-                new Topology(topology.homeRegion(), topology.nodes(), topology.nodeStates(), votingSets),
-                catalog.indexes());
+        return createCatalog(topology.withVotingSets(votingSets), catalog.indexes());
     }
 
     Catalog setState(String node, NodeState state) {
         Map<String, NodeState> states = new TreeMap<>(topology.nodeStates());
         states.put(node, state);
         states.remove(node, NodeState.ACTIVE);
-        return createCatalog(
-                new Topology(topology.homeRegion(), topology.nodes(), states, topology.votingSets()),
-                catalog.indexes());
+        return createCatalog(topology.withNodeStates(states), catalog.indexes());
     }
 
     Catalog mapGenerations(BiFunction<IndexMetadata, Generation, Generation> change) {
@@ -272,7 +269,8 @@ public final class MembershipEditor {
                 topology.homeRegion(),
                 topology.nodes().stream().filter(removed.negate()).toList(),
                 states,
-                votingSets);
+                votingSets,
+                topology.logMembership().removeSpareNodes(node -> removed.test(topology.getNode(node))));
     }
 
     private Catalog createCatalog(Topology nextTopology, List<IndexMetadata> indexes) {
@@ -285,6 +283,15 @@ public final class MembershipEditor {
         Map<String, V> remaining = new LinkedHashMap<>(map);
         remaining.remove(key);
         return remaining;
+    }
+
+    static void checkRegion(Topology topology, String region) {
+        if (!topology.listRegions().contains(region)) {
+            throw new ApiException(
+                    404,
+                    "resource_not_found_exception",
+                    "unknown region [" + region + "]; expected one of " + topology.listRegions());
+        }
     }
 
     private static void checkRoles(Topology next, String refusal) {

@@ -12,8 +12,12 @@ import dev.tidemark.core.config.VotingSet;
 import java.util.List;
 import java.util.Optional;
 
-/** Derives from one report the next step that moves a region's replicas and roles to its active nodes, as a pure function. */
-public record RegionReconciler(CatalogEditor editor, RegionStatus status) {
+/**
+ * Derives from one report the next step that moves a region's replicas and roles to its active nodes, as a pure function.
+ *
+ * @param unavailableLogNodes those of all regions that are down or recovering
+ */
+public record RegionReconciler(CatalogEditor editor, RegionStatus status, List<String> unavailableLogNodes) {
     /** Returns the catalog after the next step, or the current one if no step is due. */
     public Catalog planStep(int maxMoveCount) {
         Catalog catalog = editor.catalog();
@@ -46,6 +50,13 @@ public record RegionReconciler(CatalogEditor editor, RegionStatus status) {
                                 .filter(name -> !isAvailable(name))
                                 .toList() + " are down or recovering");
             }
+        }
+        List<String> remoteLogNodes = unavailableLogNodes.stream()
+                .filter(name -> !getTopology().getNode(name).region().equals(status.region())
+                        && getTopology().getState(name) == NodeState.ACTIVE)
+                .toList();
+        if (getTopology().servesAs(node, Role.LOG) && isAvailable(node.name()) && !remoteLogNodes.isEmpty()) {
+            return Optional.of("nodes " + remoteLogNodes + " are down or recovering");
         }
         VotingSet votingSet = getTopology().getVotingSet(status.region());
         if (node.hasRole(Role.RELAY) && votingSet.joiningRelay() != null) {

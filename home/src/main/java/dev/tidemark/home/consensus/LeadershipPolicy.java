@@ -59,6 +59,7 @@ public final class LeadershipPolicy {
      * @param progress null unless Raft takes this node for the leader of a term that it has not abandoned
      * @param lastRound the last round that this node has completed as a leader
      * @param responsesByNode the recent status of each responsive log node, this one included
+     * @param homeNodes the log nodes of the home region
      */
     public record Observation(
             long term,
@@ -67,7 +68,8 @@ public final class LeadershipPolicy {
             LeaderStallDetector.@Nullable Progress progress,
             @Nullable LeaderRound lastRound,
             ResourceDelays delays,
-            Map<String, MemberStatusResponse> responsesByNode) {}
+            Map<String, MemberStatusResponse> responsesByNode,
+            List<String> homeNodes) {}
 
     /** Two rounds that each time out for a dead node. Their loop can hang with the disk. */
     private static final Duration MAX_ROUND_AGE = Duration.ofMillis(2_500);
@@ -77,6 +79,7 @@ public final class LeadershipPolicy {
     private final LeaderStallDetector stallDetector;
     private final SlowLeaderDetector slowLeaderDetector;
     private final LeaderConnectivity connectivity;
+    private final HomePreference homePreference;
     private @Nullable LeaderRound handledRound;
 
     public LeadershipPolicy(String node, Duration electionTimeout, LongSupplier nanoClock) {
@@ -84,6 +87,7 @@ public final class LeadershipPolicy {
         this.nanoClock = nanoClock;
         stallDetector = new LeaderStallDetector(electionTimeout);
         slowLeaderDetector = new SlowLeaderDetector(electionTimeout);
+        homePreference = new HomePreference(electionTimeout);
         connectivity = new LeaderConnectivity(nanoClock.getAsLong());
     }
 
@@ -95,6 +99,7 @@ public final class LeadershipPolicy {
     /** Call it several times per election timeout, on followers too. */
     public Optional<StepDown> pollStepDown(Observation observation) {
         long nowNanos = nanoClock.getAsLong();
+        homePreference.observeHomeNodes(observation.homeNodes(), nowNanos);
         Optional<StepDown> abandonment =
                 pollStall(observation, nowNanos).map(reason -> new StepDown(Action.ABANDON, List.of(), reason));
         if (observation.phase() != Phase.SERVING) {
@@ -104,7 +109,8 @@ public final class LeadershipPolicy {
         return abandonment
                 .or(() -> checkSymptoms(observation, nowNanos))
                 .or(() -> pollConnectivity(observation.lastRound()))
-                .or(() -> pollSlowness(observation, nowNanos));
+                .or(() -> pollSlowness(observation, nowNanos))
+                .or(() -> pollHomePreference(observation, nowNanos));
     }
 
     private Optional<String> pollStall(Observation observation, long nowNanos) {
@@ -167,6 +173,15 @@ public final class LeadershipPolicy {
                 ? Optional.empty()
                 : Optional.of(new StepDown(
                         Action.TRANSFER, successors, "it is slower than " + successors + ": " + observation.delays()));
+    }
+
+    private Optional<StepDown> pollHomePreference(Observation observation, long nowNanos) {
+        List<String> successors = homePreference.pollSuccessors(
+                node, observation.term(), observation.delays(), collectCandidateReports(observation), nowNanos);
+        return successors.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new StepDown(
+                        Action.DRAIN_AND_TRANSFER, successors, successors + " of the home region can lead"));
     }
 
     /** A node that is recovering, or of release 0.3.0, reports no delays. */

@@ -4,7 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The Raft log of the home region's log nodes. Thread-safe; only {@link #close} blocks. Futures complete on the log's
+ * The Raft log of the log nodes. Thread-safe; only {@link #close} blocks. Futures complete on the log's
  * threads, so their callbacks must not block.
  *
  * <p>Appends are fenced by term. The entries appended for one term enter the log in call order, in that term or not at
@@ -47,7 +47,7 @@ public interface ReplicatedLog extends AutoCloseable {
     boolean isRecovered();
 
     /**
-     * Returns whether this leader knows that no member needs the drained log node {@code node} any more: its removal is
+     * Returns whether this leader knows that no member needs the drained or spare log node {@code node} any more: its removal is
      * committed, and every member that answers has applied it. A log without members returns true.
      */
     default boolean hasLeftGroup(String node) {

@@ -12,6 +12,7 @@ import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.DeletedIndexEditor;
+import dev.tidemark.home.catalog.HomeMove;
 import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.catalog.RollbackCheck;
 import dev.tidemark.home.catalog.WriteHoldEditor;
@@ -35,6 +36,7 @@ import dev.tidemark.protocol.home.DeferReseedRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
+import dev.tidemark.protocol.home.MoveHomeRequest;
 import dev.tidemark.protocol.home.PurgeIndexRequest;
 import dev.tidemark.protocol.home.RebuildStatus;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
@@ -220,7 +222,9 @@ final class Leader {
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
             case DrainNodeRequest(String node, boolean draining) ->
                 changeMembership(editor -> draining ? editor.drainNode(node) : editor.cancelDrain(node));
-            case RemoveRegionRequest(String region) -> changeMembership(editor -> editor.removeRegion(region));
+            case RemoveRegionRequest(String region) ->
+                completedFuture(editor -> membership.removeRegion(editor, region));
+            case MoveHomeRequest(String region) -> completedFuture(editor -> new HomeMove(editor).beginMove(region));
             case UpdateSettingsRequest(var values, var removedKeys) ->
                 changeMembership(editor -> editor.updateSettings(values, removedKeys));
             case UpdateIndexSettingsRequest(String name, String changesJson) ->

@@ -12,6 +12,7 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.HomeMove;
 import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.catalog.RegionReconciler;
 import dev.tidemark.home.consensus.ReplicatedLog;
@@ -19,10 +20,12 @@ import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.protocol.home.GetNodesRequest.NodeList;
 import dev.tidemark.protocol.home.GetNodesRequest.NodeStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Advances drains and shard moves on the regions' reports, and describes the nodes. Confined to the loop. */
 final class MembershipMonitor {
@@ -51,46 +54,89 @@ final class MembershipMonitor {
             return editor.catalog();
         }
         planNanosByRegion.put(status.region(), loop.getNanoTime());
-        return new RegionReconciler(editor, status).planStep(maxMoveCount);
+        HomeMove.GroupStatus group = describeGroup(editor.catalog());
+        return new HomeMove(editor)
+                .planStep(group)
+                .orElseGet(() -> new RegionReconciler(editor, status, group.unavailableNodes()).planStep(maxMoveCount));
     }
 
     NodeList describeNodes(CatalogEditor editor) {
+        HomeMove.GroupStatus group = describeGroup(editor.catalog());
         return new NodeList(
                 editor.catalog().topology().nodes().stream()
-                        .map(node -> describeNode(editor, node))
+                        .map(node -> describeNode(editor, group, node))
                         .toList(),
                 editor.catalog().clusterVersion(),
                 editor.catalog().supports(ClusterVersion.LATEST)
                         ? List.of()
-                        : versions.listAwaitedNodes(editor.catalog().topology(), ClusterVersion.LATEST));
+                        : versions.listAwaitedNodes(editor.catalog().topology(), ClusterVersion.LATEST),
+                new HomeMove(editor).findBlocker(group).orElse(null));
     }
 
     Catalog removeNode(CatalogEditor editor, String node) {
-        if (isLeavingGroup(editor.catalog().topology(), node)) {
+        if (describeGroup(editor.catalog()).leavingNodes().contains(node)) {
             throw ApiException.illegalArgument(
                     "node [" + node + "] is still leaving the Raft group; remove it once [safe_to_stop] is true");
         }
         return new MembershipEditor(editor).removeNode(node);
     }
 
-    /** The drained state starts a log node's removal from Raft. Until that has ended, a restart needs its answer. */
-    private boolean isLeavingGroup(Topology topology, String node) {
-        return topology.getState(node) == NodeState.DRAINED
-                && topology.getNode(node).hasRole(Role.LOG)
-                && !log.hasLeftGroup(node);
+    /** The region's nodes may stop at once, so the Raft group must already work without them. */
+    Catalog removeRegion(CatalogEditor editor, String region) {
+        Catalog next = new MembershipEditor(editor).removeRegion(region);
+        Topology topology = editor.catalog().topology();
+        HomeMove.GroupStatus group = describeGroup(editor.catalog());
+        List<String> workingNodes = Stream.concat(
+                        topology.listLogNodes().stream()
+                                .filter(node -> regions.isReachable(region) || node.equals(group.leaderNode())),
+                        group.leavingNodes().stream())
+                .filter(node -> topology.getNode(node).region().equals(region))
+                .toList();
+        if (!workingNodes.isEmpty()) {
+            throw ApiException.illegalArgument(
+                    "cannot remove region [" + region + "] while its log nodes " + workingNodes
+                            + " take part in the Raft group; remove them first, or stop the region if it has fewer than half of the log nodes");
+        }
+        return next;
     }
 
-    private NodeStatus describeNode(CatalogEditor editor, NodeSpec node) {
+    /** A node's removal from Raft starts once it is drained or a spare. Until that has ended, a restart needs its answer. */
+    private HomeMove.GroupStatus describeGroup(Catalog catalog) {
+        Topology topology = catalog.topology();
+        List<String> unavailableNodes = new ArrayList<>();
+        List<String> leavingNodes = new ArrayList<>();
+        for (NodeSpec node : topology.nodes()) {
+            if (topology.servesAs(node, Role.LOG)) {
+                if (!isAvailable(node, catalog)) {
+                    unavailableNodes.add(node.name());
+                }
+            } else if (node.hasRole(Role.LOG) && !log.hasLeftGroup(node.name())) {
+                leavingNodes.add(node.name());
+            }
+        }
+        return new HomeMove.GroupStatus(log.findLeader().orElse(""), unavailableNodes, leavingNodes);
+    }
+
+    /** A relay that lacks {@code catalog} would not list a new log node as unavailable. */
+    private boolean isAvailable(NodeSpec node, Catalog catalog) {
+        return regions.findRecentStatus(node.region())
+                .filter(status -> status.link().receivedSeqNo() >= catalog.seqNo()
+                        && !status.unavailableNodes().contains(node.name()))
+                .isPresent();
+    }
+
+    private NodeStatus describeNode(CatalogEditor editor, HomeMove.GroupStatus group, NodeSpec node) {
         Topology topology = editor.catalog().topology();
         Integer buildNumber = versions.findBuildNumber(node.name()).orElse(null);
-        if (isLeavingGroup(topology, node.name())) {
+        if (topology.getState(node.name()) == NodeState.DRAINED
+                && group.leavingNodes().contains(node.name())) {
             return new NodeStatus(
-                    node, NodeState.DRAINING, null, false, 0, "it is leaving the Raft group", buildNumber);
+                    node, NodeState.DRAINING, null, false, 0, "it is leaving the Raft group", buildNumber, false);
         }
         NodeState state = topology.getState(node.name());
         Optional<RegionReconciler> report = regions.findRecentStatus(node.region())
                 .filter(_ -> state != NodeState.DRAINED)
-                .map(status -> new RegionReconciler(editor, status))
+                .map(status -> new RegionReconciler(editor, status, group.unavailableNodes()))
                 .filter(RegionReconciler::isReportCurrent);
         return new NodeStatus(
                 node,
@@ -103,6 +149,7 @@ final class MembershipMonitor {
                         ? report.flatMap(found -> found.findDrainBlocker(node))
                                 .orElse("the leader waits for a report of region [" + node.region() + "]")
                         : null,
-                buildNumber);
+                buildNumber,
+                topology.isSpareLogNode(node.name()));
     }
 }

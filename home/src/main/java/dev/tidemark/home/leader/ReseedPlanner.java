@@ -78,7 +78,7 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
             // The voters keep their join versions, so one that the region's set shares goes on answering.
             votingSets.put(region, new VotingSet(version, current.voters(), current.joiningRelay()));
         }
-        return new Topology(topology.homeRegion(), topology.nodes(), topology.nodeStates(), votingSets);
+        return topology.withVotingSets(votingSets);
     }
 
     /** Covers all indexes, because one id can denote different indexes in two histories. */

@@ -11,6 +11,7 @@ import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
@@ -371,6 +372,7 @@ class MembershipTest {
     void refusesInvalidNodes() {
         assertThatThrownBy(() -> addNode("ap-1", "ap", Role.RELAY, Role.INDEX, Role.GATEWAY))
                 .hasMessageContaining("at least 3 with role [relay] in region [ap], found 1");
+        catalog = catalog.withClusterVersion(ClusterVersion.V0_3);
         assertThatThrownBy(() -> addNode("eu-4", "eu", Role.LOG)).hasMessageContaining("must be in the home region");
         assertThatThrownBy(() -> addNode("eu-1", "eu", Role.INDEX)).hasMessageContaining("exists with another");
         assertThatThrownBy(() -> change(editor -> editor.drainNode("eu-9")))
@@ -438,7 +440,7 @@ class MembershipTest {
         RegionStatus status =
                 new RegionStatus("eu", "eu-3", point, 0L, Map.of(), link, replicas, List.copyOf(downNodes));
         long previousSeqNo = catalog.seqNo();
-        catalog = new RegionReconciler(createEditor(), status).planStep(maxMoveCount);
+        catalog = new RegionReconciler(createEditor(), status, List.of()).planStep(maxMoveCount);
         return catalog.seqNo() != previousSeqNo;
     }
 

@@ -44,6 +44,49 @@ class LeadershipPolicyTest {
         return LongStream.range(0, 20);
     }
 
+    @Test
+    void returnsHomeOnceANodeThereHasBeenReachableForFiveSeconds() {
+        SimulatedGroup group = new SimulatedGroup(1);
+        group.homeNodes = List.of("log2");
+        group.unreachableNodes.add("log2");
+        group.advanceMillis(60_000);
+        group.unreachableNodes.clear();
+        group.advanceMillis(4_500);
+        assertThat(group.stepDowns).isEmpty();
+        group.advanceMillis(1_000);
+        assertThat(group.leader).isEqualTo("log2");
+        group.advanceMillis(60_000);
+        assertThat(group.stepDowns)
+                .extracting(StepDown::action)
+                .containsExactly(LeadershipPolicy.Action.DRAIN_AND_TRANSFER);
+    }
+
+    @Test
+    void doublesTheDelayOfEachReturnToAHomeThatKeepsFailing() {
+        SimulatedGroup group = new SimulatedGroup(1);
+        group.homeNodes = List.of("log2");
+        for (int delayMillis : List.of(5_000, 10_000, 20_000, 40_000, 80_000, 80_000)) {
+            group.leader = "log0";
+            group.advanceMillis(delayMillis - 500);
+            assertThat(group.leader).isEqualTo("log0");
+            group.advanceMillis(1_000);
+            assertThat(group.leader).isEqualTo("log2");
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void returnsToASlowHomeOnlyAfterItsFaultHasEnded(long seed) {
+        SimulatedGroup group = new SimulatedGroup(seed);
+        group.homeNodes = List.of("log0");
+        group.faultsByNode.put("log0", group.drawFault());
+        group.advanceMillis(300_000);
+        assertThat(group.transferCount).isOne();
+        group.faultsByNode.clear();
+        group.advanceMillis(6_000);
+        assertThat(group.leader).isEqualTo("log0");
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     void replacesEachOfASeriesOfSlowLeadersWithinASecond(long seed) {
@@ -173,6 +216,7 @@ class LeadershipPolicyTest {
         final SplittableRandom random;
         UnaryOperator<MemberStatusResponse> followerImpairment = UnaryOperator.identity();
         String leader = "log0";
+        List<String> homeNodes = NODES;
         int transferCount;
         private final Map<String, LeadershipPolicy> policiesByNode = new TreeMap<>();
         private long nowNanos;
@@ -212,7 +256,8 @@ class LeadershipPolicyTest {
                     leads ? new LeaderStallDetector.Progress(transferCount, 9, 9, List.of(9L, 9L), 3) : null,
                     null,
                     drawDelays(node),
-                    responses);
+                    responses,
+                    homeNodes);
         }
 
         private Map<String, MemberStatusResponse> collectResponses() {

@@ -11,6 +11,7 @@ public sealed interface CatalogChange
                 CreateIndexRequest,
                 DeferReseedRequest,
                 DrainNodeRequest,
+                MoveHomeRequest,
                 PurgeIndexRequest,
                 RecordLoadedExportRequest,
                 ReleaseWriteHoldRequest,

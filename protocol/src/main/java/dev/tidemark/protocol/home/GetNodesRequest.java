@@ -14,11 +14,13 @@ public record GetNodesRequest() implements Request<GetNodesRequest.NodeList> {
      * The nodes in the order of the topology.
      *
      * @param awaitedNodes the members whose upgrade the next cluster version needs; null from a leader of release 0.3.0
+     * @param homeMoveBlocker why the leadership, or a log that is moving, is not at home yet
      */
     public record NodeList(
             List<NodeStatus> nodes,
             ClusterVersion clusterVersion,
-            @Nullable List<String> awaitedNodes) {
+            @Nullable List<String> awaitedNodes,
+            @Nullable String homeMoveBlocker) {
         public NodeList {
             clusterVersion = Objects.requireNonNullElse(clusterVersion, ClusterVersion.V0_3);
         }
@@ -39,7 +41,8 @@ public record GetNodesRequest() implements Request<GetNodesRequest.NodeList> {
             boolean votingRelay,
             int replicaCount,
             @Nullable String drainBlocker,
-            @Nullable Integer buildNumber) {}
+            @Nullable Integer buildNumber,
+            boolean spareLogNode) {}
 
     @Override
     public Class<NodeList> getResponseType() {

@@ -39,7 +39,7 @@ final class ClusterLayout {
         List<String> regions = spec.listRegions();
         List<NodeSpec> nodes = new ArrayList<>();
         for (String region : regions) {
-            List<List<Role>> roleSets = assignRoles(region.equals(regions.getFirst()) ? spec.logNodeCount() : 0);
+            List<List<Role>> roleSets = assignRoles(spec.countLogNodes(region));
             for (int i = 0; i < roleSets.size(); i++) {
                 nodes.add(createNode(region + "-" + (i + 1), region, roleSets.get(i)));
             }
@@ -89,6 +89,9 @@ final class ClusterLayout {
         for (NodeSpec node : topology.nodes()) {
             node.proxyPorts()
                     .forEach((source, port) -> routes.add(new WanSpec.Route(port, source, node.region(), node.port())));
+            node.raftProxyPorts()
+                    .forEach((source, port) ->
+                            routes.add(new WanSpec.Route(port, source, node.region(), node.raftPort())));
         }
         return new WanSpec(basePort, links, routes);
     }
@@ -120,11 +123,16 @@ final class ClusterLayout {
         int port = nextPort++;
         int raftPort = roles.contains(Role.LOG) ? nextPort++ : 0;
         Map<String, Integer> proxyPorts = new TreeMap<>();
+        Map<String, Integer> raftProxyPorts = new TreeMap<>();
         for (String otherRegion : spec.listRegions()) {
             if (!otherRegion.equals(region)) {
                 proxyPorts.put(otherRegion, nextPort++);
+                if (raftPort != 0 && spec.countLogNodes(otherRegion) > 0) {
+                    raftProxyPorts.put(otherRegion, nextPort++);
+                }
             }
         }
-        return new NodeSpec(name, region, List.copyOf(roles), HOST, port, raftPort, httpPort, proxyPorts);
+        return new NodeSpec(name, region, List.copyOf(roles), HOST, port, raftPort, httpPort, proxyPorts)
+                .withRaftProxyPorts(raftProxyPorts);
     }
 }

@@ -41,8 +41,18 @@ public final class LocalClusterOptions {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Sets a cluster setting. Repeatable.")
     Map<String, String> settings = new LinkedHashMap<>();
 
-    @Option(names = "--log-nodes", paramLabel = "N", description = "Log nodes, 3 or 5 (default: ${DEFAULT-VALUE}).")
-    int logNodeCount = 3;
+    @Option(
+            names = "--log-nodes",
+            paramLabel = "N",
+            description = "Log nodes, 3 or 5 (default: 3, or 5 in three regions).")
+    @Nullable
+    Integer logNodeCount;
+
+    @Option(
+            names = "--log-regions",
+            paramLabel = "N",
+            description = "Regions with log nodes: 1, or 3 to survive the loss of home (default: ${DEFAULT-VALUE}).")
+    int logRegionCount = 1;
 
     @Option(names = "--index-nodes", paramLabel = "N", description = "Index nodes in each region (default: 3).")
     int indexNodeCount;
@@ -63,7 +73,7 @@ public final class LocalClusterOptions {
         String[] bounds = roundTrips.split("\\.\\.", 2);
         LocalClusterSpec.Builder builder = LocalClusterSpec.builder()
                 .regionCount(regionCount)
-                .logNodeCount(logNodeCount)
+                .logRegionCount(logRegionCount)
                 .indexNodeCount(indexNodeCount)
                 .separateRoles(separateRoles)
                 .heap(heap)
@@ -74,6 +84,9 @@ public final class LocalClusterOptions {
                 .setting(TransportSettings.REORDER_RATIO.key(), reorderRatio)
                 .setting(TransportSettings.DUPLICATE_RATIO.key(), duplicateRatio)
                 .setting(TransportSettings.DROP_RATIO.key(), dropRatio);
+        if (logNodeCount != null) {
+            builder.logNodeCount(logNodeCount);
+        }
         if (replicaCount != null) {
             builder.replicaCount(replicaCount);
         }

@@ -6,11 +6,14 @@ import dev.tidemark.core.config.Units;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shape of a cluster on one machine.
  *
+ * @param logRegionCount 1 for log nodes at home only, or 3 for two at home, two in the nearest region and one in the next
  * @param separateRoles whether each process has one role. Otherwise a region's first three processes have several.
  * @param sharesProcess whether the nodes of all regions but the last run in one JVM, which takes several times less
  *     CPU time than one for each. Those nodes cannot be killed or paused.
@@ -24,6 +27,7 @@ import java.util.TreeMap;
 public record LocalClusterSpec(
         int regionCount,
         int logNodeCount,
+        int logRegionCount,
         int indexNodeCount,
         boolean separateRoles,
         boolean sharesProcess,
@@ -47,6 +51,13 @@ public record LocalClusterSpec(
         if (logNodeCount != 3 && logNodeCount != 5) {
             throw new IllegalArgumentException("expected 3 or 5 log nodes, got " + logNodeCount);
         }
+        if (logRegionCount != 1 && logRegionCount != 3) {
+            throw new IllegalArgumentException("expected 1 or 3 log regions, got " + logRegionCount);
+        }
+        if (logRegionCount == 3 && (regionCount < 3 || logNodeCount != 5)) {
+            throw new IllegalArgumentException("3 log regions need at least 3 regions and 5 log nodes, got "
+                    + regionCount + " and " + logNodeCount);
+        }
         requireRange("longest round trip in ms", maxRoundTrip.toMillis(), minRoundTrip.toMillis(), 1_000);
         if (!heap.matches("[1-9]\\d{0,5}[mg]")) {
             throw new IllegalArgumentException("expected a heap size such as 512m or 2g, got [" + heap + "]");
@@ -59,6 +70,12 @@ public record LocalClusterSpec(
 
     List<String> listRegions() {
         return REGION_NAMES.subList(0, regionCount);
+    }
+
+    int countLogNodes(String region) {
+        int regionIndex = REGION_NAMES.indexOf(region);
+        int maxCount = Math.ceilDiv(logNodeCount, logRegionCount);
+        return Math.clamp(logNodeCount - (long) regionIndex * maxCount, 0, maxCount);
     }
 
     /** The regions are on a line: neighbours have the shortest round trip, and the two ends the longest. */
@@ -83,7 +100,8 @@ public record LocalClusterSpec(
 
         private final Map<String, String> settings = new TreeMap<>();
         private int regionCount = 5;
-        private int logNodeCount = 3;
+        private @Nullable Integer logNodeCount;
+        private int logRegionCount = 1;
         private int indexNodeCount;
         private boolean separateRoles;
         private boolean sharesProcess;
@@ -110,6 +128,11 @@ public record LocalClusterSpec(
 
         public Builder logNodeCount(int count) {
             logNodeCount = count;
+            return this;
+        }
+
+        public Builder logRegionCount(int count) {
+            logRegionCount = count;
             return this;
         }
 
@@ -179,7 +202,8 @@ public record LocalClusterSpec(
             int copyCount = new Settings(settings).get(CoreSettings.DEFAULT_REPLICA_COUNT) + 1;
             return new LocalClusterSpec(
                     regionCount,
-                    logNodeCount,
+                    Objects.requireNonNullElse(logNodeCount, logRegionCount == 1 ? 3 : 5),
+                    logRegionCount,
                     indexNodeCount == 0 ? Math.max(DEFAULT_INDEX_NODE_COUNT, copyCount) : indexNodeCount,
                     separateRoles,
                     sharesProcess,

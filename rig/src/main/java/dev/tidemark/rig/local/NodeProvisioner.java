@@ -25,6 +25,22 @@ import java.util.stream.Stream;
  * of them from {@code tidemark cluster}. The caller holds the directory's lock.
  */
 record NodeProvisioner(ClusterDirectory directory) {
+    private record RouteAllocator(Iterator<Integer> freePorts, List<WanSpec.Route> routes) {
+        /** Returns {@code proxyPorts} with a new route for each of {@code sourceRegions} that needs one. */
+        Map<String, Integer> addRoutes(
+                Map<String, Integer> proxyPorts, List<String> sourceRegions, String targetRegion, int targetPort) {
+            Map<String, Integer> extendedPorts = new TreeMap<>(proxyPorts);
+            for (String source : sourceRegions) {
+                if (!source.equals(targetRegion) && !extendedPorts.containsKey(source)) {
+                    int port = takePort(freePorts);
+                    extendedPorts.put(source, port);
+                    routes.add(new WanSpec.Route(port, source, targetRegion, targetPort));
+                }
+            }
+            return extendedPorts;
+        }
+    }
+
     /** Assigns ports to the nodes, and to the emulated links that they need. A new region is {@code roundTrip} from all. */
     void addNodes(String region, Map<String, List<Role>> rolesByNode, Duration roundTrip) {
         State state = directory.readState();
@@ -38,17 +54,15 @@ record NodeProvisioner(ClusterDirectory directory) {
                     name, region, roles, ClusterLayout.HOST, takePort(ports), raftPort, httpPort, Map.of()));
         });
         List<String> regions = nodes.stream().map(NodeSpec::region).distinct().toList();
-        nodes.replaceAll(node -> {
-            Map<String, Integer> proxyPorts = new TreeMap<>(node.proxyPorts());
-            for (String source : regions) {
-                if (!source.equals(node.region()) && !proxyPorts.containsKey(source)) {
-                    int port = takePort(ports);
-                    proxyPorts.put(source, port);
-                    routes.add(new WanSpec.Route(port, source, node.region(), node.port()));
-                }
-            }
-            return node.withProxyPorts(proxyPorts);
-        });
+        List<String> logRegions = state.topology().withNodes(nodes).listLogRegions();
+        RouteAllocator allocator = new RouteAllocator(ports, routes);
+        nodes.replaceAll(node -> node.withProxyPorts(
+                        allocator.addRoutes(node.proxyPorts(), regions, node.region(), node.port()))
+                .withRaftProxyPorts(allocator.addRoutes(
+                        node.raftProxyPorts(),
+                        node.hasRole(Role.LOG) ? logRegions : List.of(),
+                        node.region(),
+                        node.raftPort())));
         List<WanSpec.Link> links = new ArrayList<>(state.wan().links());
         long bitsPerSecond = links.isEmpty() ? 0 : links.getFirst().bitsPerSecond();
         for (String other : regions) {

@@ -86,6 +86,7 @@ final class FaultInjector {
             case REPLICA_COUNT_CHANGE -> workload.setReplicaCount(workload.selectIndexName(), random.nextInt(3));
             case RELAY_REPLACEMENT -> replaceRelay();
             case INDEX_NODE_DRAIN -> drainUnlessRelay(node.getSpec());
+            case HOME_MOVE -> workload.moveHome(node.getSpec().region());
             case RESEED -> workload.reseedRegions();
             case INDEX_RESTORE -> deleteAndRestoreIndex(workload.selectIndexName());
             case INDEX_RECREATION -> recreateIndex(Scenario.selectElement(random, Workload.INDEX_NAMES));

@@ -41,5 +41,7 @@ enum FaultKind {
     /** Creates an index, or deletes it and soon creates it again. */
     INDEX_RECREATION,
     /** Deletes an index, and soon restores the latest deleted index of its name. */
-    INDEX_RESTORE
+    INDEX_RESTORE,
+    /** Moves home to the region of a node. Only scenarios with log nodes outside home enable it. */
+    HOME_MOVE
 }

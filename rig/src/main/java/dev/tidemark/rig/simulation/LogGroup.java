@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contract of the replicated log, in place of Raft: a leader commits while it reaches a majority, a successor
  * commits any prefix of its predecessor's appends, and a deposed leader learns of it late. A drained node
- * stays a member for some time.
+ * stays a member for some time, and the leadership returns to the home region.
  */
 final class LogGroup {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
     private static final int MEAN_REMOVAL_HEARTBEAT_COUNT = 5;
+    private static final int RETURN_HEARTBEAT_COUNT = 20;
 
     private final Simulation simulation;
     private final Consumer<LogEntry> commitListener;
@@ -33,6 +34,7 @@ final class LogGroup {
     private @Nullable LogNode leader;
     private long term;
     private int missedHeartbeatCount;
+    private int returnHeartbeatCount;
     private boolean removalsSuspended;
 
     LogGroup(Simulation simulation, Consumer<LogEntry> commitListener, Supplier<Topology> committedTopology) {
@@ -109,8 +111,28 @@ final class LogGroup {
             missedHeartbeatCount = 0;
             commitAppends(leader);
             maybeRemoveMember();
+            maybeReturnHome();
         } else if (++missedHeartbeatCount > MAX_MISSED_HEARTBEAT_COUNT) {
             deposeLeader();
+        }
+    }
+
+    private void maybeReturnHome() {
+        List<String> homeNodes = committedTopology.get().listHomeLogNodes();
+        LogNode current = leader;
+        Optional<LogNode> successor = members.values().stream()
+                .filter(member -> current != null
+                        && !homeNodes.contains(current.getName())
+                        && committedTopology.get().listLogNodes().contains(current.getName())
+                        && homeNodes.contains(member.getName())
+                        && current.reachesMember(member)
+                        && reachesMajority(member))
+                .findFirst();
+        returnHeartbeatCount = successor.isPresent() ? returnHeartbeatCount + 1 : 0;
+        if (returnHeartbeatCount > RETURN_HEARTBEAT_COUNT) {
+            deposeLeader();
+            leader = successor.orElseThrow();
+            leader.startTerm(++term);
         }
     }
 

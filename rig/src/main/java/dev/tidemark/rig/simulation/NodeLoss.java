@@ -132,9 +132,7 @@ final class NodeLoss {
         Topology topology = cluster.getCatalog().topology();
         Map<String, NodeState> states = new TreeMap<>(topology.nodeStates());
         states.put(node, NodeState.DRAINING);
-        return new Topology(topology.homeRegion(), topology.nodes(), states, topology.votingSets())
-                .findUnmetRoleMinimum()
-                .isEmpty();
+        return topology.withNodeStates(states).findUnmetRoleMinimum().isEmpty();
     }
 
     /** Prefers a voting relay, whose drain has the most steps. */

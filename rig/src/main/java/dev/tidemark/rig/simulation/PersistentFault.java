@@ -1,6 +1,7 @@
 package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -25,7 +26,10 @@ final class PersistentFault {
         /** A region must be fed through a third one. */
         BROKEN_HOME_LINK,
         /** The same, but the region still reaches one log node, which the other log nodes do not reach. */
-        MINORITY_LOG_NODE
+        MINORITY_LOG_NODE,
+        /** Every node of the first region is down. This and the next kind need log nodes in three regions. */
+        DEAD_HOME,
+        ISOLATED_HOME
     }
 
     private final SimulatedCluster cluster;
@@ -42,9 +46,14 @@ final class PersistentFault {
         this.partitions = partitions;
         RandomGenerator random = cluster.getRandom();
         List<Kind> kinds = List.of(Kind.values());
-        Kind kind = Scenario.selectElement(
-                random,
-                cluster.listRegions().size() > 2 ? kinds : kinds.subList(0, kinds.indexOf(Kind.BROKEN_HOME_LINK)));
+        Kind kind = survivesLossOfHome() && random.nextBoolean()
+                ? Scenario.selectElement(random, List.of(Kind.DEAD_HOME, Kind.ISOLATED_HOME))
+                : Scenario.selectElement(
+                        random,
+                        kinds.subList(
+                                0,
+                                kinds.indexOf(
+                                        cluster.listRegions().size() > 2 ? Kind.DEAD_HOME : Kind.BROKEN_HOME_LINK)));
         SimulatedNode node = Scenario.selectElement(random, cluster.listNodes());
         SimulatedNode other = Scenario.selectElement(random, cluster.listNodes());
         String description = kind + " at node " + node.getSpec().name() + " or pair with "
@@ -59,6 +68,11 @@ final class PersistentFault {
         progress.awaitProgress();
         LOG.info("ending the persistent fault");
         undoActions.forEach(Runnable::run);
+    }
+
+    private boolean survivesLossOfHome() {
+        Topology topology = cluster.getScenario().topology();
+        return 2 * topology.listHomeLogNodes().size() < topology.listLogNodes().size();
     }
 
     private void injectFault(Kind kind, SimulatedNode node, SimulatedNode other) {
@@ -77,6 +91,12 @@ final class PersistentFault {
                 node.getDisks().setFull(true);
                 undoActions.add(() -> node.getDisks().setFull(false));
             }
+            case DEAD_HOME ->
+                home.forEach(member -> {
+                    member.killProcess(member.getDisks());
+                    undoActions.add(member::startProcess);
+                });
+            case ISOLATED_HOME -> addPartition(home, cluster.listNodes());
             case ISOLATED_NODE -> addPartition(List.of(node), cluster.listNodes());
             case BROKEN_PAIR -> addPartition(List.of(node), List.of(other));
             case ISOLATED_REGION -> addPartition(distant, cluster.listNodes());
@@ -98,6 +118,7 @@ final class PersistentFault {
             case DEAD_NODE, PAUSED_NODE, FULL_DISK, ISOLATED_NODE -> affectedNodes.add(node);
             case BROKEN_PAIR -> affectedNodes.addAll(List.of(node, other));
             case ISOLATED_REGION -> affectedNodes.addAll(distant);
+            case DEAD_HOME, ISOLATED_HOME -> affectedNodes.addAll(home);
             case BROKEN_HOME_LINK, MINORITY_LOG_NODE -> {}
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -11,19 +12,23 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * The cluster and the fault mix that one seed selects. Each seed enables only some kinds of fault, so that rare
  * combinations of a few kinds are explored in depth.
  */
 record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds) {
+    /** From this seed on, regions other than home have log nodes. */
+    static final long FIRST_LOG_REGIONS_SEED = 1_000_000_001;
+
     private static final List<String> REGIONS = List.of("home", "eu", "ap");
     private static final int NODES_PER_ROLE = 3;
 
     static Scenario createFromSeed(long seed) {
         RandomGenerator random = new SplittableRandom(seed).split();
         List<NodeSpec> nodes = new ArrayList<>();
-        for (String region : REGIONS.subList(0, random.nextInt(4) == 0 ? 3 : 2)) {
+        for (String region : REGIONS.subList(0, random.nextInt(4) == 0 || seed >= FIRST_LOG_REGIONS_SEED ? 3 : 2)) {
             addRegion(nodes, region, random.nextInt(3) == 0);
         }
         addSpareNodes(nodes, random);
@@ -41,12 +46,41 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
         double enabledRatio = random.nextDouble(0.15, 0.8);
         while (faultKinds.size() < 2) {
             for (FaultKind kind : FaultKind.values()) {
-                if (random.nextDouble() < enabledRatio) {
+                if (kind != FaultKind.HOME_MOVE && random.nextDouble() < enabledRatio) {
                     faultKinds.add(kind);
                 }
             }
         }
-        return new Scenario(new Topology(REGIONS.getFirst(), nodes), new Settings(settings), faultKinds);
+        Topology topology = new Topology(REGIONS.getFirst(), nodes);
+        if (seed >= FIRST_LOG_REGIONS_SEED) {
+            boolean movesWholeLog = random.nextInt(4) == 0;
+            topology = movesWholeLog ? addSpareLogNodes(topology) : spreadLogNodes(topology);
+            if (movesWholeLog || random.nextBoolean()) {
+                faultKinds.addAll(List.of(FaultKind.HOME_MOVE, FaultKind.HOME_MOVE));
+            }
+        }
+        return new Scenario(topology, new Settings(settings), faultKinds);
+    }
+
+    /** Places the log nodes 2+2+1, apart from those that {@link #addSpareNodes} has added. */
+    private static Topology spreadLogNodes(Topology topology) {
+        return toggleLogRole(topology, List.of("home-3", "eu-1", "eu-2", "ap-1"));
+    }
+
+    private static Topology addSpareLogNodes(Topology topology) {
+        List<String> names = List.of("eu-1", "eu-2", "eu-3");
+        return toggleLogRole(topology, names).withLogMembership(new LogMembership(names, null));
+    }
+
+    private static Topology toggleLogRole(Topology topology, List<String> names) {
+        return topology.withNodes(topology.nodes().stream()
+                .map(node -> {
+                    List<Role> roles = Stream.of(Role.values())
+                            .filter(role -> node.hasRole(role) != (role == Role.LOG && names.contains(node.name())))
+                            .toList();
+                    return new NodeSpec(node.name(), node.region(), roles, "", 0, 0, 0, Map.of());
+                })
+                .toList());
     }
 
     static <T> T selectElement(RandomGenerator random, List<T> elements) {

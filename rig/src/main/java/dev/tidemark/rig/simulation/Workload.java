@@ -19,6 +19,7 @@ import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
+import dev.tidemark.protocol.home.MoveHomeRequest;
 import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.RemoveNodeRequest;
 import dev.tidemark.protocol.home.ReseedRequest;
@@ -153,6 +154,10 @@ final class Workload {
         return cluster.awaitResult(callHome(new GetNodesRequest())).stream()
                 .flatMap(list -> list.nodes().stream())
                 .anyMatch(status -> status.spec().name().equals(node) && status.state() == NodeState.DRAINED);
+    }
+
+    void moveHome(String region) {
+        callHome(new MoveHomeRequest(region));
     }
 
     void removeNode(String node) {

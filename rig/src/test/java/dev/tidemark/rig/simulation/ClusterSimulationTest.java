@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class ClusterSimulationTest {
     private static final int SEED_COUNT = 1_000;
+    private static final int LOG_REGIONS_SEED_COUNT = 150;
 
     @Test
     void keepsInvariantsAndConvergesForFixedSeeds() {
@@ -18,6 +19,16 @@ class ClusterSimulationTest {
         assertThat(runs.stream().filter(run -> run.failure() != null).map(SeedRun::describeFailure))
                 .isEmpty();
         assertThat(runs.stream().mapToLong(SeedRun::exactReadCount).sum()).isGreaterThan(20L * SEED_COUNT);
+    }
+
+    @Test
+    void keepsInvariantsAndConvergesWithLogNodesInSeveralRegions() {
+        List<SeedRun> runs = new ArrayList<>();
+        new SeedRange(Scenario.FIRST_LOG_REGIONS_SEED, LOG_REGIONS_SEED_COUNT)
+                .runSeeds(Runtime.getRuntime().availableProcessors(), false, runs::add);
+
+        assertThat(runs.stream().filter(run -> run.failure() != null).map(SeedRun::describeFailure))
+                .isEmpty();
     }
 
     @Test

@@ -1,11 +1,12 @@
 package dev.tidemark.home.consensus.member;
 
 import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.LeadershipPolicy.LeaderRound;
 import dev.tidemark.home.consensus.MemberId;
 import dev.tidemark.home.consensus.MemberIncarnations;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.home.consensus.StateMachineDriver;
 import dev.tidemark.home.consensus.StatusRound;
 import dev.tidemark.home.consensus.TermAppends;
@@ -33,6 +34,7 @@ final class LeaderMaintenance {
     private final RoleContext context;
     private final StateMachineDriver driver;
     private final MemberIncarnations incarnations;
+    private final RaftTimeouts timeouts;
     private final FollowerLagTracker followerLag = new FollowerLagTracker();
     private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> statusRound = CompletableFuture.completedFuture(null);
@@ -52,7 +54,9 @@ final class LeaderMaintenance {
     /** The last term in which the next membership change was the removal of this node. */
     private volatile @Nullable TermAppends removalTerm;
 
-    LeaderMaintenance(RoleContext context, StateMachineDriver driver, MemberIncarnations incarnations) {
+    LeaderMaintenance(
+            RoleContext context, StateMachineDriver driver, MemberIncarnations incarnations, RaftTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.context = context;
         this.driver = driver;
         this.incarnations = incarnations;
@@ -138,10 +142,10 @@ final class LeaderMaintenance {
 
     private static Set<String> collectFormerMembers(Topology topology, StatusRound round) {
         return topology.nodes().stream()
+                .filter(node -> node.hasRole(Role.LOG) && !topology.servesAs(node, Role.LOG))
                 .map(NodeSpec::name)
-                .filter(node -> topology.getState(node) == NodeState.DRAINED
-                        && round.answers().stream()
-                                .noneMatch(answer -> answer.listMemberNodes().contains(node)))
+                .filter(node -> round.answers().stream()
+                        .noneMatch(answer -> answer.listMemberNodes().contains(node)))
                 .collect(Collectors.toUnmodifiableSet());
     }
 
@@ -171,9 +175,10 @@ final class LeaderMaintenance {
         }
     }
 
-    private static void awaitCompletion(CompletableFuture<?> future) {
+    private void awaitCompletion(CompletableFuture<?> future) {
         future.handle((_, _) -> true)
-                .completeOnTimeout(false, HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .completeOnTimeout(
+                        false, timeouts.extendTimeout(HANDOVER_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.home.consensus.member;
 
-import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.ThreadEventLoop;
@@ -12,6 +11,7 @@ import dev.tidemark.home.consensus.LeadershipPolicy.Phase;
 import dev.tidemark.home.consensus.LeadershipPolicy.StepDown;
 import dev.tidemark.home.consensus.LeadershipPolicy.Symptom;
 import dev.tidemark.home.consensus.LogIndexes;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.home.consensus.ResourceDelays;
 import dev.tidemark.home.consensus.StateMachineDriver;
 import dev.tidemark.home.consensus.TermAppends;
@@ -46,20 +46,27 @@ final class LeadershipMonitor implements AutoCloseable {
     private final StateMachineDriver driver;
     private final MemberSupervisor supervisor;
     private final Duration electionTimeout;
+    private final RaftTimeouts timeouts;
     private final LeadershipPolicy policy;
     private final PeerPoller peerPoller;
     private volatile ResourceDelays delays = ResourceDelays.NONE;
     private @Nullable Decision lastDecision;
     private CompletableFuture<?> resignation = CompletableFuture.completedFuture(null);
 
-    LeadershipMonitor(RoleContext context, EventLoop loop, StateMachineDriver driver, MemberSupervisor supervisor) {
+    LeadershipMonitor(
+            RoleContext context,
+            EventLoop loop,
+            StateMachineDriver driver,
+            MemberSupervisor supervisor,
+            RaftTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.context = context;
         this.loop = loop;
         this.driver = driver;
         this.supervisor = supervisor;
         electionTimeout = context.settings().get(ConsensusSettings.ELECTION_TIMEOUT);
         policy = new LeadershipPolicy(context.node().name(), electionTimeout, System::nanoTime);
-        peerPoller = new PeerPoller(context, loop, electionTimeout);
+        peerPoller = new PeerPoller(context, loop, electionTimeout, timeouts);
     }
 
     void startMeasurements() {
@@ -86,7 +93,8 @@ final class LeadershipMonitor implements AutoCloseable {
                         member.findLeaderProgress().orElse(null),
                         supervisor.getLeaderMaintenance().getLastRound(),
                         delays,
-                        peerPoller.collectResponses()))
+                        peerPoller.collectResponses(),
+                        context.getTopology().listHomeLogNodes()))
                 .map(stepDown -> new Decision(term, stepDown))
                 .ifPresent(decision -> executeDecision(member, led, decision));
         if (served == null || served.hasEnded()) {
@@ -105,7 +113,8 @@ final class LeadershipMonitor implements AutoCloseable {
             // Ratis's notification is lost if it comes just before the driver starts the term.
             case DEPOSED -> served != null && !member.isLeader(served.getTerm());
             // Ratis checks its majority only while no entry is appended.
-            case MAJORITY_LOST -> served != null && !member.hasActiveMajority(electionTimeout.multipliedBy(3));
+            case MAJORITY_LOST ->
+                served != null && !member.hasActiveMajority(timeouts.extendTimeout(electionTimeout.multipliedBy(3)));
             case APPENDER_FAILED -> served != null && member.hasFailedAppender(served.getTerm());
             case REMOVAL_PLANNED ->
                 served != null && supervisor.getLeaderMaintenance().isRemovalPlanned(served);
@@ -156,7 +165,7 @@ final class LeadershipMonitor implements AutoCloseable {
             return topology.listLogNodes();
         }
         List<String> successors = lastDecision.stepDown().successors();
-        List<String> homeSuccessors = topology.listNodes(topology.homeRegion(), Role.LOG).stream()
+        List<String> homeSuccessors = topology.listHomeLogNodes().stream()
                 .filter(successors::contains)
                 .toList();
         return homeSuccessors.isEmpty() ? successors : homeSuccessors;

@@ -33,6 +33,9 @@ sealed interface MemberState {
     /** The member is in the configuration, and has applied all that was committed before its start. */
     record Recovered(RatisMember member) implements Running {}
 
+    /** As {@link Stopped}, for a node that has left the group, until the topology lists it again. It keeps its data. */
+    record Spare() implements MemberState {}
+
     /** The role has ended. */
     record Closed() implements MemberState {}
 
@@ -41,12 +44,25 @@ sealed interface MemberState {
         return new StateMachine<>(
                 Map.of(
                         Stopped.class,
-                                Set.of(Stopped.class, AwaitingReopen.class, Empty.class, Inactive.class, Closed.class),
-                        AwaitingReopen.class, Set.of(Stopped.class),
-                        Empty.class, Set.of(Stopped.class),
-                        Inactive.class, Set.of(Stopped.class, CatchingUp.class, Recovered.class),
-                        CatchingUp.class, Set.of(Stopped.class, CatchingUp.class, Recovered.class),
-                        Recovered.class, Set.of(Stopped.class)),
+                        Set.of(
+                                Stopped.class,
+                                AwaitingReopen.class,
+                                Empty.class,
+                                Inactive.class,
+                                Spare.class,
+                                Closed.class),
+                        Spare.class,
+                        Set.of(Stopped.class),
+                        AwaitingReopen.class,
+                        Set.of(Stopped.class),
+                        Empty.class,
+                        Set.of(Stopped.class),
+                        Inactive.class,
+                        Set.of(Stopped.class, CatchingUp.class, Recovered.class),
+                        CatchingUp.class,
+                        Set.of(Stopped.class, CatchingUp.class, Recovered.class),
+                        Recovered.class,
+                        Set.of(Stopped.class)),
                 new Stopped());
     }
 }

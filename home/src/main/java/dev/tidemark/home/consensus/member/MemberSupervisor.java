@@ -17,6 +17,7 @@ import dev.tidemark.home.consensus.MemberIncarnations;
 import dev.tidemark.home.consensus.MemberStatus;
 import dev.tidemark.home.consensus.MemberWitness;
 import dev.tidemark.home.consensus.MemberWitness.Promises;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.home.consensus.StateMachineDriver;
 import dev.tidemark.home.consensus.StatusRound;
 import dev.tidemark.home.consensus.TermSkip;
@@ -27,6 +28,7 @@ import dev.tidemark.home.consensus.member.MemberState.Empty;
 import dev.tidemark.home.consensus.member.MemberState.Inactive;
 import dev.tidemark.home.consensus.member.MemberState.Recovered;
 import dev.tidemark.home.consensus.member.MemberState.Running;
+import dev.tidemark.home.consensus.member.MemberState.Spare;
 import dev.tidemark.home.consensus.member.MemberState.Stopped;
 import dev.tidemark.home.consensus.ratis.LogRetention;
 import dev.tidemark.home.consensus.ratis.LogStorage;
@@ -77,6 +79,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private final LogRetention retention;
     private final MemberWitness witness;
     private final LeaderMaintenance leaderMaintenance;
+    private final RemovalDetector removalDetector;
+    private final RaftTimeouts timeouts;
 
     private final StateMachine<MemberState> states = MemberState.createStateMachine();
 
@@ -102,7 +106,9 @@ final class MemberSupervisor implements LogRecovery.Listener {
             LogStorage storage,
             MemberIncarnations incarnations,
             StateMachineDriver driver,
-            EventLoop downloadLoop) {
+            EventLoop downloadLoop,
+            RaftTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.context = context;
         failureCounter = context.metrics().counter("tidemark.raft.failures");
         this.storage = storage;
@@ -112,7 +118,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
         this.checkpointReceiver = new CheckpointReceiver(context, driver);
         this.witness = new MemberWitness(context.settings());
         this.retention = LogRetention.fromSettings(context.settings());
-        this.leaderMaintenance = new LeaderMaintenance(context, driver, incarnations);
+        this.leaderMaintenance = new LeaderMaintenance(context, driver, incarnations, timeouts);
+        this.removalDetector = new RemovalDetector(context);
         this.forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
     }
 
@@ -121,7 +128,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             IOUtils.rm(getDownloadDirectory());
             openDisk();
         });
-        context.loop().schedulePeriodically(CHECK_INTERVAL, () -> runStep(this::checkMember));
+        context.loop().schedulePeriodically(CHECK_INTERVAL, () -> runStep(this::checkState));
         context.loop().schedulePeriodically(PURGE_INTERVAL, () -> runStep(this::maintainFiles));
     }
 
@@ -300,7 +307,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     private RatisMember startServer(MemberIdentity identity) throws IOException {
-        RatisMember started = new RatisMember(context, identity, storage, driver, witness, this::fetchCheckpoint);
+        RatisMember started =
+                new RatisMember(context, identity, storage, driver, witness, timeouts, this::fetchCheckpoint);
         try {
             started.startServer();
         } catch (IOException | RuntimeException e) {
@@ -334,11 +342,25 @@ final class MemberSupervisor implements LogRecovery.Listener {
         }
     }
 
-    private void checkMember() throws IOException {
-        RatisMember current = findMember().orElse(null);
-        if (current == null) {
-            return;
+    private void checkState() throws IOException {
+        if (states.getState() instanceof Running running) {
+            if (removalDetector.pollRemoved()) {
+                LOG.info(
+                        "log node [{}] has left the group, and is a spare",
+                        context.node().name());
+                stopRecovery();
+                stopServer();
+                states.transitionTo(new Spare());
+            } else {
+                checkMember(running.member());
+            }
+        } else if (states.getState() instanceof Spare
+                && context.getTopology().listLogNodes().contains(context.node().name())) {
+            openDisk();
         }
+    }
+
+    private void checkMember(RatisMember current) throws IOException {
         Optional<String> failure = current.findFailure().or(driver::findIoError);
         if (failure.isPresent()) {
             throw new IOException(failure.get());

@@ -4,6 +4,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
@@ -23,16 +24,19 @@ final class PeerPoller {
     /** In election timeouts. */
     private static final int MAX_ANSWER_AGE_FACTOR = 5;
 
+    /** {@code roundTripNanos} excludes the distance between the regions, which is no fault of either node. */
     private record Answer(MemberStatusResponse response, long sentNanos, long roundTripNanos) {}
 
     private final RoleContext context;
     private final EventLoop loop;
     private final Duration maxAnswerAge;
+    private final RaftTimeouts timeouts;
     private final Set<String> pendingNodes = new HashSet<>();
     private final Map<String, Answer> answersByNode = new HashMap<>();
     private volatile long majorityRoundTripNanos;
 
-    PeerPoller(RoleContext context, EventLoop loop, Duration electionTimeout) {
+    PeerPoller(RoleContext context, EventLoop loop, Duration electionTimeout, RaftTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.context = context;
         this.loop = loop;
         maxAnswerAge = electionTimeout.multipliedBy(MAX_ANSWER_AGE_FACTOR);
@@ -41,6 +45,7 @@ final class PeerPoller {
     void pollNodes() {
         List<String> logNodes = context.getTopology().listLogNodes();
         answersByNode.keySet().retainAll(logNodes);
+        timeouts.retainNodes(logNodes);
         answersByNode.values().removeIf(answer -> loop.getNanoTime() - answer.sentNanos() > maxAnswerAge.toNanos());
         // A request to this node itself waits in the same local queues, which are no part of the network.
         Answer ownAnswer = answersByNode.get(context.node().name());
@@ -81,10 +86,22 @@ final class PeerPoller {
                             if (response == null) {
                                 answersByNode.remove(node);
                             } else {
-                                answersByNode.put(
-                                        node, new Answer(response, sentNanos, loop.getNanoTime() - sentNanos));
+                                recordAnswer(node, response, sentNanos);
                             }
                         },
                         loop);
+    }
+
+    private void recordAnswer(String node, MemberStatusResponse response, long sentNanos) {
+        long roundTripNanos = loop.getNanoTime() - sentNanos;
+        if (!context.isInRegion(node)) {
+            timeouts.addSample(node, roundTripNanos, loop.getNanoTime());
+        }
+        answersByNode.put(
+                node,
+                new Answer(
+                        response,
+                        sentNanos,
+                        roundTripNanos - timeouts.getRoundTrip(node).toNanos()));
     }
 }

@@ -12,6 +12,7 @@ import dev.tidemark.home.consensus.MemberIdentity;
 import dev.tidemark.home.consensus.MemberIncarnations;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.consensus.ReplicatedStateMachine;
 import dev.tidemark.home.consensus.StallTimer;
@@ -85,8 +86,9 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 new SplittableRandom(UUID.randomUUID().getLeastSignificantBits()),
                 context.metrics());
         incarnations = storage.openIncarnations();
-        supervisor = new MemberSupervisor(supervisorContext, storage, incarnations, driver, downloadLoop);
-        leadershipMonitor = new LeadershipMonitor(context, monitorLoop, driver, supervisor);
+        RaftTimeouts timeouts = new RaftTimeouts(context.settings());
+        supervisor = new MemberSupervisor(supervisorContext, storage, incarnations, driver, downloadLoop, timeouts);
+        leadershipMonitor = new LeadershipMonitor(context, monitorLoop, driver, supervisor, timeouts);
     }
 
     /**

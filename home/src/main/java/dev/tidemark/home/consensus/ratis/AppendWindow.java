@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus.ratis;
 
+import dev.tidemark.home.consensus.RaftTimeouts;
 import java.time.Duration;
 
 /**
@@ -12,6 +13,7 @@ final class AppendWindow {
     /** A broken connection loses its replies. */
     private static final Duration REPLY_TIMEOUT = Duration.ofMillis(500);
 
+    private final RaftTimeouts timeouts;
     private boolean probing = true;
     private long sentCallId = -1;
     private long answeredCallId = -1;
@@ -22,12 +24,19 @@ final class AppendWindow {
     private long lastActivityNanos;
     private boolean answeredSincePoll;
 
+    AppendWindow(RaftTimeouts timeouts) {
+        this.timeouts = timeouts;
+    }
+
     synchronized boolean isProbing() {
         return probing;
     }
 
     synchronized boolean isFull(long nowNanos) {
-        return probing && answeredCallId < sentCallId && nowNanos - lastActivityNanos < REPLY_TIMEOUT.toNanos();
+        return probing
+                && answeredCallId < sentCallId
+                && nowNanos - lastActivityNanos
+                        < timeouts.extendTimeout(REPLY_TIMEOUT).toNanos();
     }
 
     /** Returns whether a request with entries has been answered since the last call. */

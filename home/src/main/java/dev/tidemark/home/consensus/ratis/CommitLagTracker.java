@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus.ratis;
 
 import dev.tidemark.home.consensus.ratis.MemberGuard.LeaderCommit;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,12 @@ final class CommitLagTracker {
     /** Outlasts an election, in which no leader reports a commit index. */
     private static final int MAX_LAG_TIMEOUT_COUNT = 3;
 
-    private final long maxLagNanos;
+    private final Supplier<Duration> electionTimeout;
     private @Nullable LeaderCommit target;
     private @Nullable LeaderCommit reached;
 
-    CommitLagTracker(Duration electionTimeout) {
-        maxLagNanos = electionTimeout.toNanos() * MAX_LAG_TIMEOUT_COUNT;
+    CommitLagTracker(Supplier<Duration> electionTimeout) {
+        this.electionTimeout = electionTimeout;
     }
 
     boolean pollCurrent(LeaderCommit newest, long appliedIndex, long nowNanos) {
@@ -32,6 +33,6 @@ final class CommitLagTracker {
     }
 
     boolean isRecent(LeaderCommit commit, long nowNanos) {
-        return nowNanos - commit.receivedNanos() < maxLagNanos;
+        return nowNanos - commit.receivedNanos() < electionTimeout.get().toNanos() * MAX_LAG_TIMEOUT_COUNT;
     }
 }

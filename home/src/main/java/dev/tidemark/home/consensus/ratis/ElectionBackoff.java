@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus.ratis;
 
 import java.lang.reflect.Field;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -15,15 +16,13 @@ final class ElectionBackoff {
     private static final int MAX_FACTOR = 8;
 
     private final RaftServer.Division division;
-    private final TimeDuration minTimeout;
-    private final TimeDuration maxTimeout;
+    private long timeoutMillis;
     private int factor = 1;
     private long preVoteNanos = System.nanoTime();
 
     ElectionBackoff(RaftServer.Division division) {
         this.division = division;
-        minTimeout = division.properties().minRpcTimeout();
-        maxTimeout = division.properties().maxRpcTimeout();
+        timeoutMillis = division.properties().minRpcTimeoutMs();
     }
 
     /** Records the start of a request, and returns the action for its reply or failure. */
@@ -44,24 +43,27 @@ final class ElectionBackoff {
         }
     }
 
-    /** Call it while a leader is known. */
-    synchronized void resetTimeouts() {
-        if (factor > 1) {
-            scaleTimeouts(1);
+    /** Call it periodically, with the timeout that applies without a backoff. A known leader ends the backoff. */
+    synchronized void updateTimeouts(Duration timeout, boolean hasLeader) {
+        if (timeout.toMillis() != timeoutMillis || (hasLeader && factor > 1)) {
+            timeoutMillis = timeout.toMillis();
+            scaleTimeouts(hasLeader ? 1 : factor);
         }
     }
 
     /** Ratis reads its configuration until it has first had a leader, and a copy without setters afterwards. */
     private void scaleTimeouts(int newFactor) {
         factor = newFactor;
-        TimeDuration scaledMaximum = maxTimeout.multiply(newFactor == 1 ? 1 : 1.5 * newFactor);
+        TimeDuration minTimeout = TimeDuration.valueOf(timeoutMillis, TimeUnit.MILLISECONDS);
+        TimeDuration scaledMaximum =
+                RatisConfiguration.computeMaxTimeout(timeoutMillis).multiply(newFactor == 1 ? 1 : 1.5 * newFactor);
         RaftProperties properties = division.getRaftServer().getProperties();
         Runnable setMinimum = () -> {
             RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, minTimeout.multiply(newFactor));
             writeProperty("rpcTimeoutMin", minTimeout.multiply(newFactor));
         };
         // A concurrent reader needs the minimum below the maximum.
-        if (newFactor == 1) {
+        if (timeoutMillis * newFactor < division.properties().minRpcTimeoutMs()) {
             setMinimum.run();
         }
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, scaledMaximum);

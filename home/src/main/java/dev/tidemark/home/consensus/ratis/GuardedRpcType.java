@@ -1,6 +1,7 @@
 package dev.tidemark.home.consensus.ratis;
 
 import dev.tidemark.home.consensus.MemberId;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -43,7 +44,8 @@ public final class GuardedRpcType implements RpcType {
             MemberGuard guard,
             Function<RequestVoteRequestProto, Runnable> voteObserver,
             Predicate<String> isSkippedVoter,
-            FollowerAppender.Observer appenderObserver) {
+            FollowerAppender.Observer appenderObserver,
+            RaftTimeouts timeouts) {
         void addTo(Parameters parameters) {
             parameters.put(HOOKS_PARAMETER, this, Hooks.class);
         }
@@ -67,7 +69,7 @@ public final class GuardedRpcType implements RpcType {
 
             @Override
             public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-                AppendWindow window = new AppendWindow();
+                AppendWindow window = new AppendWindow(hooks.timeouts());
                 LeaderState observedState = createProxy(LeaderState.class, new ReplyHandler(state, window));
                 return new FollowerAppender(server, observedState, follower, window, hooks.appenderObserver());
             }

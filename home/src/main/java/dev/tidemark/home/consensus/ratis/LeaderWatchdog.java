@@ -1,8 +1,9 @@
 package dev.tidemark.home.consensus.ratis;
 
-import dev.tidemark.core.settings.ConsensusSettings;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.lang.reflect.Method;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +17,14 @@ final class LeaderWatchdog {
     private static final int MAX_CAMPAIGN_COUNT = 3;
 
     private final RoleContext context;
-    private final long timeoutNanos;
+    private final RaftTimeouts timeouts;
     private @Nullable String lastLeader;
     private long contactNanos;
     private int campaignCount;
 
-    LeaderWatchdog(RoleContext context) {
+    LeaderWatchdog(RoleContext context, RaftTimeouts timeouts) {
         this.context = context;
-        timeoutNanos =
-                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).toNanos();
+        this.timeouts = timeouts;
     }
 
     /**
@@ -45,9 +45,14 @@ final class LeaderWatchdog {
                 || campaignCount == MAX_CAMPAIGN_COUNT) {
             return false;
         }
+        // The nodes of a lost region get no slot, and those of home get the first.
+        List<String> homeNodes = context.getTopology().listHomeLogNodes();
         List<String> followers = context.getTopology().listLogNodes().stream()
-                .filter(node -> !node.equals(failedLeader))
+                .filter(node -> !node.equals(failedLeader)
+                        && (context.isInRegion(node) || context.endpoint().isResponsive(node)))
+                .sorted(Comparator.comparing(node -> !homeNodes.contains(node)))
                 .toList();
+        long timeoutNanos = timeouts.getElectionTimeout().toNanos();
         // The followers campaign in order, a quarter of the timeout apart, so that they do not split the vote.
         int slot = campaignCount * followers.size()
                 + Math.max(0, followers.indexOf(context.node().name()));

@@ -100,7 +100,7 @@ public final class LogStorage {
     /** Returns the id of {@code node} in the stored configuration. */
     public Optional<MemberId> findConfiguredId(String node) throws IOException {
         return readConfiguration().stream()
-                .flatMap(entry -> RatisMember.listMembers(entry).stream())
+                .flatMap(entry -> RaftPeers.listMembers(entry).stream())
                 .filter(id -> id.node().equals(node))
                 .findFirst();
     }

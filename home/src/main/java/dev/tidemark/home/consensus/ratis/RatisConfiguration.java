@@ -75,11 +75,17 @@ final class RatisConfiguration {
         Log.Appender.setRetryPolicy(properties, "1ms,10,100ms," + (Integer.MAX_VALUE - 10));
     }
 
+    /**
+     * A follower checks its leader once per timeout, so detection takes up to twice the maximum. The range can be narrow, because
+     * the followers' checks are out of phase anyway.
+     */
+    static TimeDuration computeMaxTimeout(long electionTimeoutMillis) {
+        return ofMillis(electionTimeoutMillis * 5 / 4);
+    }
+
     private static void configureTimeouts(RaftProperties properties, long electionTimeoutMillis) {
         Rpc.setTimeoutMin(properties, ofMillis(electionTimeoutMillis));
-        // A follower checks its leader once per timeout, so detection takes up to twice the maximum. The range can be
-        // narrow, because the followers' checks are out of phase anyway.
-        Rpc.setTimeoutMax(properties, ofMillis(electionTimeoutMillis * 5 / 4));
+        Rpc.setTimeoutMax(properties, computeMaxTimeout(electionTimeoutMillis));
         // By default, a leader that lost its majority skips elections for 10 s, though its log may be the only best.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, ofMillis(2 * electionTimeoutMillis));
         // By default, the server closes itself after a pause of 60 s.

@@ -1,8 +1,5 @@
 package dev.tidemark.home.consensus.ratis;
 
-import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.core.config.Topology;
-import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LeaderStallDetector;
 import dev.tidemark.home.consensus.LogIndexes;
@@ -13,6 +10,7 @@ import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberStatus;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import dev.tidemark.home.consensus.MemberWitness;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.home.consensus.StallTimer;
 import dev.tidemark.home.consensus.StateMachineDriver;
 import dev.tidemark.home.consensus.TermAppends;
@@ -49,7 +47,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.LockingRoleInfo;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -64,6 +61,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     }
 
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
+    private static final int TRANSFER_ROUND_TRIP_COUNT = 4;
 
     static {
         Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
@@ -80,6 +78,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     private final StateMachineDriver driver;
     private final CheckpointFetcher checkpointFetcher;
     private final MemberWitness witness;
+    private final RaftTimeouts timeouts;
     private final MemberGuard guard;
     private final LeaderWatchdog watchdog;
     private final CommitLagTracker lagTracker;
@@ -112,9 +111,11 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
             LogStorage storage,
             StateMachineDriver driver,
             MemberWitness witness,
+            RaftTimeouts timeouts,
             CheckpointFetcher checkpointFetcher)
             throws IOException {
         this.witness = witness;
+        this.timeouts = timeouts;
         this.context = context;
         this.identity = identity;
         this.group = Objects.requireNonNull(identity.group());
@@ -131,13 +132,13 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
         Optional<LogEntryProto> configuration = storage.readConfiguration();
         boolean founding = configuration.isEmpty() && group.founders().contains(identity.id());
         List<MemberId> initialMembers = founding ? group.founders() : List.of();
-        appliedMembers = configuration.map(RatisMember::listMembers).orElse(initialMembers);
+        appliedMembers = configuration.map(RaftPeers::listMembers).orElse(initialMembers);
 
         RaftPeerId peerId = RaftPeerId.valueOf(identity.id().toString());
         RaftGroupId groupId = RaftGroupId.valueOf(group.id());
         guard = new MemberGuard(peerId, groupId, witness, this::awaitSynced, driver::getAppliedPosition);
-        watchdog = new LeaderWatchdog(context);
-        lagTracker = new CommitLagTracker(context.settings().get(ConsensusSettings.ELECTION_TIMEOUT));
+        watchdog = new LeaderWatchdog(context, timeouts);
+        lagTracker = new CommitLagTracker(timeouts::getElectionTimeout);
         stateMachine = new RatisStateMachine(driver, durablePosition, this);
         server = RaftServer.newBuilder()
                 .setServerId(peerId)
@@ -151,10 +152,11 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
                 .setParameters(RatisConfiguration.createParameters(
                         context.node(),
                         context.settings(),
-                        new GuardedRpcType.Hooks(guard, this::startVoteRequest, this::isSkippedVoter, this)))
+                        new GuardedRpcType.Hooks(guard, this::startVoteRequest, this::isSkippedVoter, this, timeouts)))
                 .build();
         division = server.getDivision(groupId);
         LockingRoleInfo.replaceRole(division);
+        RaftPeers.useProxyPorts(server, context);
         electionBackoff = new ElectionBackoff(division);
         connectionResetter = new ConnectionResetter(division);
         voteConnections = new VoteConnections(division, connectionResetter::recordReply);
@@ -225,15 +227,13 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     }
 
     public Optional<String> findLeader() {
-        return Optional.ofNullable(division.getInfo().getLeaderId())
-                .map(id -> MemberId.parseId(id.toString()).node());
+        return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeers::getNode);
     }
 
     /** Starts a pre-vote if the leader has failed. Called on the loop only. */
     public void maybeCampaign() {
-        if (findLeader().isPresent()) {
-            electionBackoff.resetTimeouts();
-        }
+        electionBackoff.updateTimeouts(
+                timeouts.getElectionTimeout(), findLeader().isPresent());
         // A probe can wait behind a backlog of entries. Heartbeats prove nothing, because they have their own
         // connection.
         appenders.stream()
@@ -274,9 +274,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
         List<Long> matchIndexes = appenders.stream()
                 .map(FollowerAppender::getFollower)
                 .filter(follower -> peers.contains(follower.getPeer())
-                        && context.endpoint()
-                                .isResponsive(MemberId.parseId(follower.getId().toString())
-                                        .node()))
+                        && context.endpoint().isResponsive(RaftPeers.getNode(follower.getId())))
                 .map(FollowerInfo::getMatchIndex)
                 .toList();
         // A restarted server replays entries that the driver has already applied.
@@ -287,11 +285,8 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     /** Stops leading {@code term}, and sending its heartbeats. Does not block. */
     public void abandonTerm(long term) {
         // Its log is the longest, so it could win the next election.
-        earliestCampaignNanos = System.nanoTime()
-                + 10
-                        * context.settings()
-                                .get(ConsensusSettings.ELECTION_TIMEOUT)
-                                .toNanos();
+        earliestCampaignNanos =
+                System.nanoTime() + 10 * timeouts.getElectionTimeout().toNanos();
         abandonedTerm = term;
         driver.endLeadership(driver.getLeaderTerm());
     }
@@ -339,7 +334,9 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     /** Returns the members, or empty during a membership change. */
     public List<MemberId> listStableMembers() {
         RaftConfiguration configuration = division.getRaftConf();
-        return configuration.getPreviousPeers().isEmpty() ? listIds(configuration.getCurrentPeers()) : List.of();
+        return configuration.getPreviousPeers().isEmpty()
+                ? RaftPeers.listIds(configuration.getCurrentPeers())
+                : List.of();
     }
 
     public List<MemberId> listAppliedMembers() {
@@ -360,7 +357,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
         }
         Activity activity = info.isLeaderReady() ? Activity.LEADING : Activity.FOLLOWING;
         List<MemberId> members = Stream.concat(
-                        listIds(division.getRaftConf().getAllPeers()).stream(), appliedMembers.stream())
+                        RaftPeers.listIds(division.getRaftConf().getAllPeers()).stream(), appliedMembers.stream())
                 .distinct()
                 .toList();
         return new MemberStatus(
@@ -408,11 +405,12 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
 
     /** Transfers leadership to the most current follower among {@code logNodes}, or steps down if none is responsive. */
     public CompletableFuture<Boolean> resignLeadership(List<String> logNodes) {
-        RaftPeerId successor = listActiveFollowers(TRANSFER_TIMEOUT)
+        List<String> homeNodes = context.getTopology().listHomeLogNodes();
+        RaftPeerId successor = listActiveFollowers(timeouts.extendTimeout(TRANSFER_TIMEOUT))
                 .filter(follower -> division.getRaftConf().getPeer(follower.getId()) != null
-                        && logNodes.contains(
-                                MemberId.parseId(follower.getId().toString()).node()))
-                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
+                        && logNodes.contains(RaftPeers.getNode(follower.getId())))
+                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex)
+                        .thenComparing(follower -> homeNodes.contains(RaftPeers.getNode(follower.getId()))))
                 .map(FollowerInfo::getId)
                 .orElse(null);
         return requestTransfer(successor)
@@ -450,7 +448,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     @Override
     public void onConfigurationApplied(LogEntryProto entry) {
         storage.writeConfiguration(entry);
-        appliedMembers = listMembers(entry);
+        appliedMembers = RaftPeers.listMembers(entry);
     }
 
     @Override
@@ -559,7 +557,9 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
                 division.getMemberId().getGroupId(),
                 callId.incrementAndGet(),
                 successor,
-                TRANSFER_TIMEOUT.toMillis())));
+                timeouts.extendTimeout(TRANSFER_TIMEOUT.dividedBy(TRANSFER_ROUND_TRIP_COUNT))
+                                .toMillis()
+                        * TRANSFER_ROUND_TRIP_COUNT)));
     }
 
     /** Returns whether the request succeeded. Every caller treats all failures alike. */
@@ -572,27 +572,6 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     }
 
     private RaftPeer createPeer(MemberId id) {
-        return createPeer(context.getTopology(), id);
-    }
-
-    static RaftPeer createPeer(Topology topology, MemberId id) {
-        NodeSpec node = topology.getNode(id.node());
-        String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
-        return RaftPeer.newBuilder()
-                .setId(id.toString())
-                .setAddress(host + ":" + node.raftPort())
-                .build();
-    }
-
-    static List<MemberId> listMembers(LogEntryProto configurationEntry) {
-        return listIds(LogProtoUtils.toRaftConfiguration(configurationEntry).getAllPeers());
-    }
-
-    private static List<MemberId> listIds(Collection<RaftPeer> peers) {
-        return peers.stream()
-                .map(peer -> peer.getId().toString())
-                .sorted()
-                .map(MemberId::parseId)
-                .toList();
+        return RaftPeers.createPeer(context.getTopology(), id);
     }
 }

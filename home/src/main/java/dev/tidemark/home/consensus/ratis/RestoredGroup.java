@@ -27,8 +27,8 @@ public record RestoredGroup(UUID groupId, Topology topology) {
                 .map(name -> createMemberId(groupId, name))
                 .toList();
         RaftConfigurationProto.Builder configuration = RaftConfigurationProto.newBuilder();
-        founders.forEach(id ->
-                configuration.addPeers(RatisMember.createPeer(topology, id).getRaftPeerProto()));
+        founders.forEach(
+                id -> configuration.addPeers(RaftPeers.createPeer(topology, id).getRaftPeerProto()));
         Group group = new Group(groupId, founders);
         LogStorage storage = new LogStorage(directory);
         storage.writeIdentity(MemberIdentity.ofMember(createMemberId(groupId, node), group));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Settings;
@@ -179,7 +180,12 @@ class LogMembershipTest {
             publishTopology(
                     cluster,
                     1,
-                    new Topology("home", cluster.getTopology().nodes(), Map.of(drained, NodeState.DRAINED), Map.of()));
+                    new Topology(
+                            "home",
+                            cluster.getTopology().nodes(),
+                            Map.of(drained, NodeState.DRAINED),
+                            Map.of(),
+                            LogMembership.DEFAULT));
             await().until(() -> cluster.awaitLeader().log().hasLeftGroup(drained));
             cluster.killAll();
             cluster.removeNodeSpec(drained);

@@ -2,11 +2,13 @@ package dev.tidemark.home.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class AppendWindowTest {
-    private final AppendWindow window = new AppendWindow();
+    private final AppendWindow window = new AppendWindow(new RaftTimeouts(Settings.DEFAULTS));
 
     @Test
     void endsProbingWhenASlowFollowerAcceptsAnEarlierProbe() {

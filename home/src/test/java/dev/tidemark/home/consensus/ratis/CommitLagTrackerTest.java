@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class CommitLagTrackerTest {
-    private final CommitLagTracker tracker = new CommitLagTracker(Duration.ofMillis(400));
+    private final CommitLagTracker tracker = new CommitLagTracker(() -> Duration.ofMillis(400));
 
     @Test
     void followerThatStaysJustBehindIsCurrent() {

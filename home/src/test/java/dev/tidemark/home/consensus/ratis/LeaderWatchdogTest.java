@@ -6,6 +6,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
@@ -42,7 +43,8 @@ class LeaderWatchdogTest {
 
     /** The leader is known only until the first campaign, as in Ratis. */
     private List<Integer> listCampaignMillis(String node) {
-        LeaderWatchdog watchdog = new LeaderWatchdog(network.startRole(node, Role.LOG, Settings.DEFAULTS));
+        LeaderWatchdog watchdog = new LeaderWatchdog(
+                network.startRole(node, Role.LOG, Settings.DEFAULTS), new RaftTimeouts(Settings.DEFAULTS));
         long contactNanos = network.getProcess(node).getNanoTime();
         List<Integer> campaignMillis = new ArrayList<>();
         for (int millis = 0; millis < 3_000; millis += 50) {
