@@ -5,7 +5,7 @@ package dev.tidemark.channel.backfill;
  * approaches the capacity slowly, stays below it for most of the time, and leaves the live lane its recent rate. The
  * result is never less than a tenth of all that the link delivers. Not thread-safe. See journal/bulk-pacing.md.
  */
-final class BulkRateController {
+public final class BulkRateController {
     private static final double LIVE_TARGET_SECONDS = 0.008;
     private static final double BULK_TARGET_SECONDS = 0.02;
 
@@ -47,7 +47,7 @@ final class BulkRateController {
      * @param liveQueueSeconds the standing queueing delay of the live lane
      * @param bulkQueueSeconds the same for the bulk lane, which may have its own queue
      */
-    record Sample(
+    public record Sample(
             double seconds,
             double roundTripSeconds,
             long liveBytes,
@@ -65,11 +65,11 @@ final class BulkRateController {
     private double previousExcessSeconds;
     private double roundsSinceDecrease = MAX_GROWTH / GROWTH_STEP;
 
-    double getBytesPerSecond() {
+    public double getBytesPerSecond() {
         return limit;
     }
 
-    void addSample(Sample sample) {
+    public void addSample(Sample sample) {
         double weight = Math.min(1, sample.seconds() / AVERAGING_SECONDS);
         liveRate += weight * (sample.liveBytes() / sample.seconds() - liveRate);
         bulkRate += weight * (sample.bulkBytes() / sample.seconds() - bulkRate);

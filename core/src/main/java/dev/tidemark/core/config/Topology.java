@@ -181,6 +181,25 @@ public record Topology(
                 .count();
     }
 
+    /** Returns whether the log nodes outside any one region are a majority. Those that are draining do not count. */
+    public boolean survivesRegionLoss() {
+        List<Integer> counts = listLogRegions().stream()
+                .map(region -> listActiveNodes(region, Role.LOG).size())
+                .toList();
+        int totalCount = counts.stream().mapToInt(Integer::intValue).sum();
+        return counts.stream().allMatch(count -> 2 * count < totalCount);
+    }
+
+    /** Describes why the active {@code node} may not be drained before another is added. */
+    public Optional<String> findDrainRefusal(String node) {
+        Map<String, NodeState> states = new TreeMap<>(nodeStates);
+        states.put(node, NodeState.DRAINING);
+        Topology next = withNodeStates(states);
+        return next.findUnmetRoleMinimum()
+                .or(() -> Optional.of("the log would no longer survive the loss of a region")
+                        .filter(_ -> survivesRegionLoss() && !next.survivesRegionLoss()));
+    }
+
     /** Describes the first role for which a region has too few active nodes. */
     public Optional<String> findUnmetRoleMinimum() {
         for (String region : listRegions()) {

@@ -87,9 +87,10 @@ public final class MembershipEditor {
         if (getState(node) != NodeState.ACTIVE) {
             return catalog;
         }
-        Catalog next = setState(node, NodeState.DRAINING);
-        checkRoles(next.topology(), "cannot drain node [" + node + "] before another is added");
-        return next;
+        topology.findDrainRefusal(node).ifPresent(refusal -> {
+            throw ApiException.illegalArgument("cannot drain node [" + node + "] before another is added: " + refusal);
+        });
+        return setState(node, NodeState.DRAINING);
     }
 
     public Catalog cancelDrain(String node) {

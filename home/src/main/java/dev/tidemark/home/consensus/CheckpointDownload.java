@@ -37,7 +37,6 @@ public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCanc
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final int CHUNK_ATTEMPT_COUNT = 5;
-    private static final int MAX_PENDING_CHUNK_COUNT = 4;
 
     /** Bounds the dirty pages, whose write-back would otherwise stall the syncs of other roles on the same disk. */
     private static final long SYNC_INTERVAL_BYTES = 32L * CheckpointProtocol.CHUNK_BYTES;
@@ -86,7 +85,7 @@ public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCanc
             Queue<Future<byte[]>> chunks = new ArrayDeque<>();
             long requestedOffset = 0;
             for (long offset = 0; offset < entry.byteCount(); offset += CheckpointProtocol.CHUNK_BYTES) {
-                while (chunks.size() < MAX_PENDING_CHUNK_COUNT && requestedOffset < entry.byteCount()) {
+                while (chunks.size() < reader.getMaxPendingChunkCount() && requestedOffset < entry.byteCount()) {
                     ReadLogCheckpoint request =
                             new ReadLogCheckpoint(manifest.checkpointId(), fileIndex, requestedOffset);
                     chunks.add(readers.submit(() -> readChunk(request, entry)));

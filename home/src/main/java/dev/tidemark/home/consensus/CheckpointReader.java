@@ -12,6 +12,11 @@ public interface CheckpointReader {
 
     Chunk readChunk(ReadLogCheckpoint request) throws IOException;
 
+    /** Returns how many calls of {@link #readChunk} may run at once. */
+    default int getMaxPendingChunkCount() {
+        return 4;
+    }
+
     /** Lets the log node delete the checkpoint. It may fail silently, because an idle checkpoint expires. */
     void releaseCheckpoint(UUID checkpointId);
 }

@@ -17,8 +17,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletionException;
 
 /** Reads the checkpoints of {@code source}, which must be a member of {@code groupId}, on the bulk lane. */
-public record PeerCheckpointReader(Endpoint endpoint, Address source, UUID groupId) implements CheckpointReader {
-    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(3);
+public record PeerCheckpointReader(Endpoint endpoint, Address source, UUID groupId, Duration chunkTimeout)
+        implements CheckpointReader {
 
     @Override
     public Manifest createCheckpoint() throws IOException {
@@ -27,7 +27,7 @@ public record PeerCheckpointReader(Endpoint endpoint, Address source, UUID group
 
     @Override
     public Chunk readChunk(ReadLogCheckpoint request) throws IOException {
-        return callSource(request, CHUNK_TIMEOUT);
+        return callSource(request, chunkTimeout);
     }
 
     @Override

@@ -43,6 +43,10 @@ public final class RaftTimeouts {
         return roundTripsByNode.getOrDefault(node, Duration.ZERO);
     }
 
+    public Duration getConfiguredElectionTimeout() {
+        return configuredElectionTimeout;
+    }
+
     public Duration getElectionTimeout() {
         return extendTimeout(configuredElectionTimeout);
     }

@@ -84,6 +84,13 @@ public final class StateMachineDriver {
         }
     }
 
+    /** Applies a committed entry that has not come from the local log, unless it does not follow the applied position. */
+    public synchronized void applyEntryIfNext(LogPosition position, byte[] payload) {
+        if (position.index() == appliedPosition.index() + 1) {
+            applyEntry(position, payload, false);
+        }
+    }
+
     /** Starts {@code term}, whose first entry has been applied. A term is led at most once. */
     public synchronized void startLeadership(long term) {
         if (term > lastLedTerm && !suspended && !closed) {

@@ -21,11 +21,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The answers to one status request to each log node. Every answer was computed after the round began. */
-public record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNode, Set<String> blockedNodes) {
+public record StatusRound(
+        List<MemberStatus> answers,
+        Map<String, Outages> outagesByNode,
+        Set<String> blockedNodes,
+        Set<String> recoveredNodes) {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    /** For a node of another region that answers heartbeats. */
+    private static final Duration WAN_TIMEOUT = Duration.ofSeconds(2);
+
     public StatusRound(List<MemberStatus> answers) {
-        this(answers, Map.of(), Set.of());
+        this(answers, Map.of(), Set.of(), Set.of());
     }
 
     /** Completes when each of {@code nodes} has answered, failed or timed out. Stores the incarnation numbers of each answer. */
@@ -68,7 +75,13 @@ public record StatusRound(List<MemberStatus> answers, Map<String, Outages> outag
             Collection<String> nodes) {
         List<CompletableFuture<Optional<MemberStatusResponse>>> calls = nodes.stream()
                 .map(node -> context.endpoint()
-                        .call(new Address(node, Role.LOG), Lane.CONTROL, request, TIMEOUT)
+                        .call(
+                                new Address(node, Role.LOG),
+                                Lane.CONTROL,
+                                request,
+                                context.isInRegion(node) || !context.endpoint().isResponsive(node)
+                                        ? TIMEOUT
+                                        : WAN_TIMEOUT)
                         .thenApplyAsync(
                                 response -> {
                                     incarnationConsumer.accept(response.incarnations());
@@ -85,15 +98,22 @@ public record StatusRound(List<MemberStatus> answers, Map<String, Outages> outag
     private static StatusRound collectResponses(List<MemberStatusResponse> responses) {
         Map<String, Outages> outagesByNode = new HashMap<>();
         Set<String> blockedNodes = new HashSet<>();
+        Set<String> recoveredNodes = new HashSet<>();
         for (MemberStatusResponse response : responses) {
             String node = response.status().identity().id().node();
             if (response.stateBlocked()) {
                 blockedNodes.add(node);
             }
+            if (response.delays() != null) {
+                recoveredNodes.add(node);
+            }
             outagesByNode.put(node, response.outages());
         }
         return new StatusRound(
-                responses.stream().map(MemberStatusResponse::status).toList(), outagesByNode, blockedNodes);
+                responses.stream().map(MemberStatusResponse::status).toList(),
+                outagesByNode,
+                blockedNodes,
+                recoveredNodes);
     }
 
     public Optional<MemberStatus> findAnswer(String node) {

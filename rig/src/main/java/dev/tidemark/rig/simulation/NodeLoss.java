@@ -1,14 +1,10 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
-import dev.tidemark.core.config.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -129,10 +125,7 @@ final class NodeLoss {
     }
 
     private boolean isReplaceable(String node) {
-        Topology topology = cluster.getCatalog().topology();
-        Map<String, NodeState> states = new TreeMap<>(topology.nodeStates());
-        states.put(node, NodeState.DRAINING);
-        return topology.withNodeStates(states).findUnmetRoleMinimum().isEmpty();
+        return cluster.getCatalog().topology().findDrainRefusal(node).isEmpty();
     }
 
     /** Prefers a voting relay, whose drain has the most steps. */

@@ -86,6 +86,10 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private volatile boolean following;
     private volatile long lastCheckNanos;
+
+    /** The last member whose state has advanced past its log, by copied entries. A restart of its server aligns the two. */
+    private volatile @Nullable RatisMember bypassedMember;
+
     private @Nullable LogRecovery recovery;
 
     private @Nullable CompletableFuture<StatusRound> finalRound;
@@ -115,7 +119,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         this.incarnations = incarnations;
         this.driver = driver;
         this.downloadLoop = downloadLoop;
-        this.checkpointReceiver = new CheckpointReceiver(context, driver);
+        this.checkpointReceiver = new CheckpointReceiver(context, driver, timeouts, getSpoolDirectory());
         this.witness = new MemberWitness(context.settings());
         this.retention = LogRetention.fromSettings(context.settings());
         this.leaderMaintenance = new LeaderMaintenance(context, driver, incarnations, timeouts);
@@ -125,7 +129,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     void startSupervision() {
         runStep(() -> {
-            IOUtils.rm(getDownloadDirectory());
+            IOUtils.rm(getDownloadDirectory(), getSpoolDirectory());
             openDisk();
         });
         context.loop().schedulePeriodically(CHECK_INTERVAL, () -> runStep(this::checkState));
@@ -188,6 +192,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     void closeMember() {
         findMember().ifPresent(leaderMaintenance::transferLeadership);
+        runStep(checkpointReceiver::discardSpool);
         stopRecovery();
         stopServer();
         states.transitionTo(new Closed());
@@ -351,6 +356,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
                 stopRecovery();
                 stopServer();
                 states.transitionTo(new Spare());
+                checkpointReceiver.discardSpool();
             } else {
                 checkMember(running.member());
             }
@@ -381,6 +387,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         lastCheckNanos = System.nanoTime();
         if (states.getState() instanceof CatchingUp catchingUp
                 && following
+                && !current.equals(bypassedMember)
                 && current.getFloors() != null
                 && current.findLeader().isPresent()
                 && current.listStableMembers().contains(current.getIdentity().id())
@@ -427,7 +434,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private void maintainFiles() throws IOException {
         RatisMember current = findMember().orElse(null);
-        if (current == null) {
+        checkpointReceiver.maybeDiscardSpool();
+        if (current == null || current.equals(bypassedMember)) {
             return;
         }
         storage.checkTermFile(Objects.requireNonNull(current.getIdentity().group()));
@@ -445,8 +453,14 @@ final class MemberSupervisor implements LogRecovery.Listener {
         Group group = Objects.requireNonNull(requester.getIdentity().group());
         downloadLoop.execute(() -> {
             try {
+                if (checkpointReceiver.hasSpooledEntries()) {
+                    bypassedMember = requester;
+                    checkpointReceiver.applySpooledEntries(() -> !isRunning(requester));
+                    context.loop().execute(() -> runStep(() -> restartAfter(requester, () -> {})));
+                    return;
+                }
                 checkpointReceiver.receiveCheckpoint(
-                        group.id(), leaderNode, getDownloadDirectory(), () -> !isRunning(requester));
+                        group.id(), leaderNode, purgedIndex, getDownloadDirectory(), () -> !isRunning(requester));
                 context.loop().execute(() -> runStep(() -> restartAfter(requester, this::installCheckpoint)));
             } catch (IOException e) {
                 if (e instanceof InsufficientSpaceException shortage
@@ -498,6 +512,10 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private boolean isRunning(RatisMember member) {
         return findMember().filter(member::equals).isPresent();
+    }
+
+    private Path getSpoolDirectory() {
+        return storage.getCheckpointDirectory().resolve("incoming-log");
     }
 
     private Path getDownloadDirectory() {

@@ -5,6 +5,8 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.core.settings.ConsensusSettings;
 import dev.tidemark.home.consensus.CheckpointSource;
+import dev.tidemark.home.consensus.CommittedEntries;
+import dev.tidemark.home.consensus.CommittedEntries.ReadCommittedEntries;
 import dev.tidemark.home.consensus.LeaderConnectivity.Outages;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.LogPosition;
@@ -18,6 +20,7 @@ import dev.tidemark.home.consensus.ReplicatedStateMachine;
 import dev.tidemark.home.consensus.StallTimer;
 import dev.tidemark.home.consensus.StateMachineDriver;
 import dev.tidemark.home.consensus.TermAppends;
+import dev.tidemark.home.consensus.ratis.CommittedEntryReader;
 import dev.tidemark.home.consensus.ratis.LogStorage;
 import dev.tidemark.home.consensus.ratis.RatisMember;
 import dev.tidemark.home.consensus.ratis.RestoredGroup;
@@ -115,6 +118,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                         log.driver,
                         log::isMemberOf)
                 .startServing(context.endpoint());
+        context.endpoint()
+                .onRequest(ReadCommittedEntries.class, log.uploadLoop, (_, request) -> log.readEntries(request));
         log.registerGauges(context.metrics());
         log.supervisorLoop.execute(log.supervisor::startSupervision);
         // The supervisor's loop uses the disk, so it can hang with it.
@@ -249,6 +254,17 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                         && memberNodes.contains(context.node().name())))
                 .ifPresent(member -> member.excludeFromGroup("it was added to the cluster of [" + leaderNode
                         + "], but had started with a configuration that lists no log node of that cluster"));
+    }
+
+    private CompletableFuture<CommittedEntries> readEntries(ReadCommittedEntries request) {
+        RatisMember member = supervisor
+                .findMember()
+                .filter(_ -> isMemberOf(request.groupId()))
+                .orElseThrow(() -> ApiException.unavailable("this node holds no log of group " + request.groupId()));
+        long afterIndex = Objects.requireNonNullElse(
+                request.afterIndex(), driver.getDurablePosition().index());
+        return CompletableFuture.completedFuture(CommittedEntryReader.readEntries(
+                member, afterIndex, driver.getAppliedPosition().index()));
     }
 
     private boolean isMemberOf(UUID groupId) {

@@ -7,6 +7,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -20,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
@@ -62,7 +64,10 @@ public final class GuardedRpcType implements RpcType {
         return new GrpcFactory(parameters) {
             @Override
             public GrpcServices newRaftServerRpc(RaftServer server) {
-                RaftServer guardedServer = createProxy(RaftServer.class, new InboundHandler(server, hooks.guard()));
+                RaftServer guardedServer = createProxy(
+                        RaftServer.class,
+                        new InboundHandler(
+                                server, hooks.guard(), hooks.timeouts().getConfiguredElectionTimeout()));
                 return createProxy(
                         GrpcServices.class, new OutboundHandler(super.newRaftServerRpc(guardedServer), hooks));
             }
@@ -95,7 +100,8 @@ public final class GuardedRpcType implements RpcType {
     }
 
     /** Serves the protocol between members. Ratis's client and admin services share the port, and are refused. */
-    private record InboundHandler(RaftServer server, MemberGuard guard) implements InvocationHandler {
+    private record InboundHandler(RaftServer server, MemberGuard guard, Duration leaderTimeout)
+            implements InvocationHandler {
         @Override
         public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
             if (arguments == null) {
@@ -108,13 +114,23 @@ public final class GuardedRpcType implements RpcType {
                 case RequestVoteRequestProto request -> {
                     return request.getCandidateTerm() == VoteConnections.PROBE_TERM
                             ? RequestVoteReplyProto.getDefaultInstance()
-                            : guard.requestVote(server, request);
+                            : requestVote(request);
                 }
                 case InstallSnapshotRequestProto request -> guard.checkInstallSnapshot(request);
                 case StartLeaderElectionRequestProto request -> guard.checkRecipient(request.getServerRequest());
                 default -> throw new UnsupportedOperationException(method.getName() + " is not served");
             }
             return forwardCall(server, method, arguments);
+        }
+
+        /** The leader's silence counts without the round trip, so that a distant voter agrees as soon as a near candidate campaigns. */
+        private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+            guard.checkRecipient(request.getServerRequest());
+            if (request.getPreVote() && guard.isLeaderSilent(leaderTimeout)) {
+                LeaderWatchdog.forgetLeader(server.getDivision(RaftGroupId.valueOf(
+                        request.getServerRequest().getRaftGroupId().getId())));
+            }
+            return guard.requestVote(server, request);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tidemark.transport.RoleContext;
 import java.lang.reflect.Method;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,25 @@ final class LeaderWatchdog {
         }
         campaignCount++;
         return true;
+    }
+
+    /**
+     * Makes a follower forget its silent leader. Ratis counts a granted pre-vote as contact with that leader, and would refuse the next one.
+     * Two voters that a candidate both needs then take turns at refusing it.
+     */
+    static void forgetLeader(RaftServer.Division division) {
+        Object state = RatisShutdown.readField(division, "state");
+        try {
+            Method method = state.getClass().getDeclaredMethod("setLeader", RaftPeerId.class, Object.class);
+            method.setAccessible(true);
+            synchronized (division) {
+                if (division.getInfo().isFollower()) {
+                    method.invoke(state, null, "election timeout");
+                }
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot call ServerState.setLeader in this version of Ratis", e);
+        }
     }
 
     /** Does what Ratis's own timeout does. Its public call would skip the pre-vote, and could depose a healthy leader. */

@@ -4,6 +4,7 @@ import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.consensus.MemberWitness;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -95,6 +96,12 @@ final class MemberGuard {
     @Nullable
     LeaderCommit getLeaderCommit() {
         return leaderCommit;
+    }
+
+    /** Returns whether a leader has sent to this member, but nothing for {@code timeout}. */
+    boolean isLeaderSilent(Duration timeout) {
+        LeaderCommit lastCommit = leaderCommit;
+        return lastCommit != null && System.nanoTime() - lastCommit.receivedNanos() >= timeout.toNanos();
     }
 
     /** Checks a vote request that this member receives or sends. */

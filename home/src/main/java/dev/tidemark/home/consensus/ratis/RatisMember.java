@@ -305,6 +305,10 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
         }
     }
 
+    RaftLog getLog() {
+        return division.getRaftLog();
+    }
+
     public long getSyncedIndex() {
         return division.getRaftLog().getFlushIndex();
     }
@@ -405,6 +409,11 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
 
     /** Transfers leadership to the most current follower among {@code logNodes}, or steps down if none is responsive. */
     public CompletableFuture<Boolean> resignLeadership(List<String> logNodes) {
+        // A successor skips the pre-vote. In a minority it would raise its term until that deposes the majority's
+        // leader.
+        if (!hasActiveMajority(timeouts.extendTimeout(TRANSFER_TIMEOUT))) {
+            return requestTransfer(null);
+        }
         List<String> homeNodes = context.getTopology().listHomeLogNodes();
         RaftPeerId successor = listActiveFollowers(timeouts.extendTimeout(TRANSFER_TIMEOUT))
                 .filter(follower -> division.getRaftConf().getPeer(follower.getId()) != null

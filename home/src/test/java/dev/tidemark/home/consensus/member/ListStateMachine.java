@@ -31,8 +31,10 @@ public final class ListStateMachine implements ReplicatedStateMachine {
     public volatile long ledTerm;
     volatile int installCount;
     volatile int clearCount;
+    volatile int checkpointCount;
     volatile boolean corruptsCheckpoints;
     volatile long storedBytes;
+    volatile Runnable beforeVerification = () -> {};
     public volatile boolean hasHungRead;
 
     private final StateFile<State> file;
@@ -89,6 +91,7 @@ public final class ListStateMachine implements ReplicatedStateMachine {
 
     @Override
     public synchronized void createCheckpoint(Path directory) {
+        checkpointCount++;
         openFile(directory).writeValue(new State(position, values));
         new FileDisk(directory).replaceFile("large", MULTI_CHUNK_FILE);
         new FileDisk(directory).replaceFile("empty", new byte[0]);
@@ -99,6 +102,7 @@ public final class ListStateMachine implements ReplicatedStateMachine {
 
     @Override
     public LogPosition verifyCheckpoint(Path directory) throws IOException {
+        beforeVerification.run();
         if (Arrays.equals(Files.readAllBytes(directory.resolve("large")), new byte[MULTI_CHUNK_FILE.length])) {
             throw new IOException("corrupt checkpoint " + directory);
         }

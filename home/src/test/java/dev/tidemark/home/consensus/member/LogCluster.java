@@ -59,17 +59,25 @@ public final class LogCluster implements AutoCloseable {
     boolean hasWitnesses;
 
     private final Path directory;
+    private final Map<String, String> regionsByNode;
     private final List<NodeSpec> specs = new ArrayList<>();
     private final Map<String, RaftPortProxy> proxies = new ConcurrentHashMap<>();
     private final Map<String, Node> nodes = new ConcurrentSkipListMap<>();
     private final Map<String, InProcessEndpoint> endpoints = new ConcurrentHashMap<>();
     private final Set<String> isolatedNodes = ConcurrentHashMap.newKeySet();
+    private volatile Set<String> separatedNodes = Set.of();
     private final List<ListStateMachine> stateMachines = new CopyOnWriteArrayList<>();
     private final Set<Long> acknowledgedValues = ConcurrentHashMap.newKeySet();
     private final AtomicLong lastValue = new AtomicLong();
     private final ThreadEventLoop roleLoop = new ThreadEventLoop("test-role");
 
     public LogCluster(Path directory, int nodeCount) throws IOException {
+        this(directory, nodeCount, Map.of());
+    }
+
+    /** A node that {@code regionsByNode} omits is in the home region. */
+    LogCluster(Path directory, int nodeCount, Map<String, String> regionsByNode) throws IOException {
+        this.regionsByNode = regionsByNode;
         this.directory = directory;
         for (int i = 0; i < nodeCount; i++) {
             addNodeSpec("log" + i);
@@ -191,7 +199,13 @@ public final class LogCluster implements AutoCloseable {
         getProxy(name).stallConnections();
     }
 
+    /** Lets {@code names} reach only each other. */
+    void separateNodes(Set<String> names) {
+        separatedNodes = names;
+    }
+
     public void healPartition() {
+        separatedNodes = Set.of();
         isolatedNodes.clear();
     }
 
@@ -317,14 +331,25 @@ public final class LogCluster implements AutoCloseable {
     }
 
     private boolean isReachable(String source, String destination) {
-        return source.equals(destination) || !(isolatedNodes.contains(source) || isolatedNodes.contains(destination));
+        return source.equals(destination)
+                || !(separatedNodes.contains(source) != separatedNodes.contains(destination)
+                        || isolatedNodes.contains(source)
+                        || isolatedNodes.contains(destination));
     }
 
     public RaftPortProxy getProxy(String name) {
         return Objects.requireNonNull(proxies.get(name));
     }
 
-    private static NodeSpec createSpec(String name, int raftPort) {
-        return new NodeSpec(name, "home", List.of(Role.LOG), "127.0.0.1", 0, raftPort, 0, Map.of());
+    private NodeSpec createSpec(String name, int raftPort) {
+        return new NodeSpec(
+                name,
+                regionsByNode.getOrDefault(name, "home"),
+                List.of(Role.LOG),
+                "127.0.0.1",
+                0,
+                raftPort,
+                0,
+                Map.of());
     }
 }

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -192,6 +193,47 @@ class LogMembershipTest {
 
             cluster.startAll();
             cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void keepsItsTermInAMinorityThatIncludesTheLeader(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 5)) {
+            cluster.startAll();
+            cluster.assertConverged();
+            String leader = cluster.awaitLeader().name();
+            String follower = cluster.listFollowers().getFirst();
+
+            cluster.separateNodes(Set.of(leader, follower));
+            long term = cluster.getStatus(follower).term();
+
+            // Ratis itself checks the majority only while the log is idle.
+            await().until(() ->
+                    cluster.appendValue(cluster.getNode(leader), term, 8).isCompletedExceptionally());
+            LogCluster.assertRemainsTrue(() -> cluster.getStatus(follower).term() == term);
+            cluster.healPartition();
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void stopsTheServerOfASpareAndAdmitsItAgain(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 4)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            String spare = cluster.awaitLeader().name();
+
+            publishTopology(
+                    cluster, 1, cluster.getTopology().withLogMembership(LogMembership.DEFAULT.addSpareNode(spare)));
+            await().until(() -> cluster.awaitLeader().log().hasLeftGroup(spare)
+                    && cluster.findMember(spare).isEmpty());
+            cluster.writeValues(10, 8);
+            LogCluster.assertRemainsTrue(() -> cluster.findMember(spare).isEmpty());
+
+            publishTopology(cluster, 2);
+            cluster.assertConverged();
+            assertThat(cluster.getStatus(cluster.awaitLeader().name()).listMemberNodes())
+                    .contains(spare);
         }
     }
 

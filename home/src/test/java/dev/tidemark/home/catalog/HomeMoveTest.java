@@ -1,0 +1,101 @@
+package dev.tidemark.home.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.home.catalog.HomeMove.GroupStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HomeMoveTest {
+    private static final List<String> REGIONS = List.of("us", "eu", "ap", "au");
+
+    private Catalog catalog;
+
+    @Test
+    void movesOnlyTheLeadershipOfALogInThreeRegions() {
+        createCatalog(2, 2, 1, 0);
+        catalog = createMove().beginMove("ap");
+
+        assertThat(catalog.topology().homeRegion()).isEqualTo("ap");
+        assertThat(createMove().findBlocker(createStatus("us-1"))).contains("log node [us-1] is still the leader");
+        assertThat(createMove().findBlocker(createStatus("ap-1"))).isEmpty();
+        assertThat(createMove().planStep(createStatus("ap-1"))).isEmpty();
+    }
+
+    @Test
+    void makesTheOldNodesSparesOneAtATimeOnceTheNewOnesLead() {
+        createCatalog(3, 3, 0, 0);
+        catalog = createMove().beginMove("eu");
+        assertThat(createMove().planStep(createStatus("us-1"))).isEmpty();
+        assertThat(createMove().planStep(new GroupStatus("eu-1", List.of("eu-3"), List.of())))
+                .isEmpty();
+        assertThatThrownBy(() -> createMove().beginMove("ap")).hasMessageContaining("still moving to region [eu]");
+
+        for (String node : List.of("us-1", "us-2", "us-3")) {
+            catalog = createMove().planStep(createStatus("eu-1")).orElseThrow();
+            assertThat(catalog.topology().logMembership().spareNodes()).endsWith(node);
+            assertThat(createMove().planStep(new GroupStatus("eu-1", List.of(), List.of(node))))
+                    .isEmpty();
+        }
+        catalog = createMove().planStep(createStatus("eu-1")).orElseThrow();
+
+        assertThat(createMove().findBlocker(createStatus("eu-1"))).isEmpty();
+        assertThat(catalog.topology().listLogRegions()).containsExactly("eu");
+        assertThat(catalog.topology().listVotingRelays("us")).hasSize(3);
+        assertThat(createMove().beginMove("us").topology().listLogNodes()).hasSize(6);
+    }
+
+    @Test
+    void refusesARegionWithTooFewLogNodes() {
+        createCatalog(3, 2, 0, 0);
+        assertThatThrownBy(() -> createMove().beginMove("eu"))
+                .hasMessageContaining("at least 3 with role [log] there, found 2");
+        assertThatThrownBy(() -> createMove().beginMove("sa")).hasMessageContaining("unknown region [sa]");
+        createCatalog(2, 2, 1, 0);
+        assertThatThrownBy(() -> createMove().beginMove("au"))
+                .hasMessageContaining("at least 1 with role [log] there, found 0");
+    }
+
+    @Test
+    void refusesADrainThatGivesOneRegionHalfOfTheLogNodes() {
+        createCatalog(2, 2, 1, 0);
+        assertThatThrownBy(() -> new MembershipEditor(createMove().editor()).drainNode("eu-1"))
+                .hasMessageContaining("no longer survive the loss of a region");
+        createCatalog(2, 3, 1, 0);
+        assertThat(new MembershipEditor(createMove().editor())
+                        .drainNode("eu-1")
+                        .topology()
+                        .survivesRegionLoss())
+                .isTrue();
+    }
+
+    private void createCatalog(int... logNodeCounts) {
+        List<NodeSpec> nodes = new ArrayList<>();
+        for (String region : REGIONS) {
+            for (int number = 1; number <= 4; number++) {
+                List<Role> roles = number <= logNodeCounts[REGIONS.indexOf(region)]
+                        ? List.of(Role.values())
+                        : List.of(Role.RELAY, Role.INDEX, Role.GATEWAY);
+                nodes.add(new NodeSpec(region + "-" + number, region, roles, "", 0, 0, 0, Map.of()));
+            }
+        }
+        catalog = Catalog.create(1, History.EMPTY, new Topology("us", nodes), List.of(), Settings.DEFAULTS);
+    }
+
+    private HomeMove createMove() {
+        return new HomeMove(new CatalogEditor(catalog, catalog.seqNo() + 1, Map.of()));
+    }
+
+    private static GroupStatus createStatus(String leaderNode) {
+        return new GroupStatus(leaderNode, List.of(), List.of());
+    }
+}
