@@ -2,7 +2,9 @@ package dev.tidemark.home;
 
 import dev.tidemark.channel.readpoint.ReadinessProbe;
 import dev.tidemark.channel.source.HomeChannel;
-import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.EpochCause;
+import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.core.settings.HomeSettings;
@@ -175,13 +177,15 @@ public final class HomeRole implements AutoCloseable {
         @Override
         public void onTermStarted(long term, AppliedState applied) {
             LOG.info("leading term {} after seqNo {}", term, applied.seqNo());
+            boolean mayFollowRollback = stateMachine.mayFollowRollback(term);
             leaderService.startTerm(
                     new LeaderTerm(
                             log.join(),
                             term,
-                            stateMachine.mayFollowRollback(term)
-                                    ? History.createRollbackEpochId(random.nextLong())
+                            mayFollowRollback && !applied.catalog().supports(ClusterVersion.V0_4)
+                                    ? LegacyEpochs.createRollbackEpochId(random.nextLong())
                                     : random.nextLong(),
+                            mayFollowRollback ? EpochCause.POSSIBLE_ROLLBACK : EpochCause.ELECTION,
                             context.settings(),
                             sequencerLoop,
                             workers,

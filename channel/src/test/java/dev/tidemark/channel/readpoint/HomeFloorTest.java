@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
@@ -29,7 +30,7 @@ class HomeFloorTest {
         region.network.getProcess("relay-2").kill();
         region.network.getProcess("relay-3").kill();
         region.homeHistory = region.homeHistory.appendEpoch(
-                History.createRollbackEpochId(8), region.getCommittedTick().seqNo() - 1);
+                LegacyEpochs.createRollbackEpochId(8), region.getCommittedTick().seqNo() - 1);
 
         // The empty log agrees with the rolled-back home, and is then filled with the lost history.
         region.stalledRelays.add("relay-2");
@@ -47,7 +48,7 @@ class HomeFloorTest {
     @ValueSource(booleans = {false, true})
     void takesAFloorAfterAPossibleRollbackOnlyIfAPointHasPassedIt(boolean pointHasPassed) {
         History rolledBack =
-                region.homeHistory.appendEpoch(History.createRollbackEpochId(8), pointHasPassed ? 2 : 1_000_000);
+                region.homeHistory.appendEpoch(LegacyEpochs.createRollbackEpochId(8), pointHasPassed ? 2 : 1_000_000);
         if (pointHasPassed) {
             region.homeHistory = rolledBack;
             region.catalog = region.catalog.withHistory(rolledBack);
@@ -73,7 +74,7 @@ class HomeFloorTest {
         SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
         region.simulation.runFor(Duration.ofSeconds(3));
         Catalog pointCatalog = region.catalog;
-        region.homeHistory = region.homeHistory.appendEpoch(History.createRollbackEpochId(8), 1_000_000);
+        region.homeHistory = region.homeHistory.appendEpoch(LegacyEpochs.createRollbackEpochId(8), 1_000_000);
         region.catalog = pointCatalog.withHistory(region.homeHistory);
         region.commitTopology(_ -> new Topology(
                 "us",
@@ -104,7 +105,7 @@ class HomeFloorTest {
         region.network.getProcess("relay-2").kill();
         region.startRelay("relay-2", new SimulatedDisk());
 
-        enterHistory("relay-2", region.homeHistory.appendEpoch(History.createRollbackEpochId(8), 15));
+        enterHistory("relay-2", region.homeHistory.appendEpoch(LegacyEpochs.createRollbackEpochId(8), 15));
         region.simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(region.reportedStatuses)

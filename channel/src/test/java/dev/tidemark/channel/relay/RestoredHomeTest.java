@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.channel.TestHistory;
-import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Tick;
 import java.time.Duration;
@@ -23,7 +23,7 @@ class RestoredHomeTest {
         channel.killNode("eu-3");
         long pointSeqNo = channel.getHistory().getHeadSeqNo() + (containsPoint ? 0 : 1);
         TestHistory rebooted = new TestHistory(channel.topology, 8, (1L << 31) - 500);
-        rebooted.addCatalog(Settings.DEFAULTS, History.createRollbackEpochId(1));
+        rebooted.addCatalog(Settings.DEFAULTS, LegacyEpochs.createRollbackEpochId(1));
         channel.replaceHistory(rebooted);
         channel.runWrites(Duration.ofSeconds(5));
         assertThat(List.of("eu-1", "eu-2")).noneMatch(channel::isCurrent);
@@ -60,7 +60,7 @@ class RestoredHomeTest {
         }
         TestHistory restored = new TestHistory(channel.topology, 8, (1L << 31) - 500);
         if (rolledBack) {
-            restored.addCatalog(Settings.DEFAULTS, History.createRollbackEpochId(1));
+            restored.addCatalog(Settings.DEFAULTS, LegacyEpochs.createRollbackEpochId(1));
         } else {
             restored.addRestore();
         }

@@ -57,6 +57,12 @@ public record Catalog(
         return clusterVersion.isAtLeast(version);
     }
 
+    /** Returns the history with a further epoch, which stores {@code cause} if the cluster version allows it. */
+    public History extendHistory(long epochId, long firstSeqNo, EpochCause cause) {
+        return history.appendEpoch(
+                new History.Epoch(epochId, firstSeqNo, supports(ClusterVersion.V0_4) ? cause : null));
+    }
+
     public Catalog withSeqNo(long newSeqNo) {
         return new Catalog(
                 newSeqNo,

@@ -1,7 +1,12 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies one sequence of records. Each leader opens an epoch with a random id, so a home that was restored from a
@@ -17,11 +22,6 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
     /** The positions that a restore or a re-seed leaves unused without a clock: those of a year at 30,000 records per second. */
     public static final long SKIPPED_SEQ_NO_COUNT = 1_000_000_000_000L;
 
-    /** The id of an epoch that may follow a rollback has these high bits. */
-    private static final long ROLLBACK_ID_PREFIX = 0x5EED_BA00_0000_0000L;
-
-    private static final long RANDOM_ID_MASK = (1L << 40) - 1;
-
     public History(List<Epoch> epochs) {
         this(epochs, 0);
     }
@@ -34,8 +34,21 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
         return clockSeqNo > knownSeqNo ? clockSeqNo : knownSeqNo + SKIPPED_SEQ_NO_COUNT;
     }
 
-    /** The records of one leader, starting with the catalog record at {@code firstSeqNo}. */
-    public record Epoch(long id, long firstSeqNo) {}
+    /**
+     * The records of one leader, starting with the catalog record at {@code firstSeqNo}.
+     *
+     * @param cause null if the epoch began before cluster version 0.4; see {@link LegacyEpochs}
+     */
+    public record Epoch(
+            long id,
+            long firstSeqNo,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            EpochCause cause) {
+        public Epoch(long id, long firstSeqNo) {
+            this(id, firstSeqNo, null);
+        }
+    }
 
     /** The record at {@code seqNo} in the log of the leader of {@code epochId}. It may precede that epoch. */
     public record Position(long seqNo, long epochId) {
@@ -69,48 +82,47 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
                 .reduce(seqNo, Math::min);
     }
 
-    /**
-     * Returns the first position that the latest restore has skipped, or 0 if there is none. A restore leaves either an
-     * epoch of {@link #SKIPPED_SEQ_NO_COUNT} positions and a tick, or an epoch of one position whose successor has the same id. This history
-     * must be known through {@code seqNo}.
-     */
+    /** Returns the first position that the latest restore has skipped, or 0 if there is none. This history must be known through {@code seqNo}. */
     public long findRestoreSeqNo(long seqNo) {
-        long lastSeqNo = seqNo;
-        Epoch successor = null;
-        for (Epoch epoch : epochs.reversed()) {
-            if (lastSeqNo - epoch.firstSeqNo() == SKIPPED_SEQ_NO_COUNT
-                    || new Epoch(epoch.id(), epoch.firstSeqNo() + 1).equals(successor)) {
-                return epoch.firstSeqNo();
-            }
-            lastSeqNo = epoch.firstSeqNo() - 1;
-            successor = epoch;
-        }
-        return 0;
-    }
-
-    /** Returns the id for an epoch whose leader cannot exclude that the disks of home were rolled back. */
-    public static long createRollbackEpochId(long randomId) {
-        return ROLLBACK_ID_PREFIX | (randomId & RANDOM_ID_MASK);
+        return findLastEpoch(EnumSet.of(EpochCause.RESTORE), seqNo)
+                .map(Epoch::firstSeqNo)
+                .orElse(0L);
     }
 
     /** As {@link #findRestoreSeqNo}, but a possible rollback of home's disks counts as a restore. */
     public long findPossibleRestoreSeqNo(long seqNo) {
-        return epochs.stream()
-                .filter(epoch -> epoch.id() == createRollbackEpochId(epoch.id()))
-                .mapToLong(Epoch::firstSeqNo)
-                .reduce(findRestoreSeqNo(seqNo), Math::max);
+        return findLastEpoch(EnumSet.of(EpochCause.RESTORE, EpochCause.POSSIBLE_ROLLBACK), seqNo)
+                .map(Epoch::firstSeqNo)
+                .orElse(0L);
     }
 
     /** Returns whether no leader has followed the latest restore. This history must end at {@code seqNo}. */
     public boolean endsWithRestore(long seqNo) {
-        return !epochs.isEmpty() && epochs.contains(new Epoch(getLastEpochId(), findRestoreSeqNo(seqNo)));
+        return findLastEpoch(EnumSet.of(EpochCause.RESTORE), seqNo)
+                .filter(epoch -> epoch.id() == getLastEpochId())
+                .isPresent();
     }
 
+    private Optional<Epoch> findLastEpoch(Set<EpochCause> causes, long knownSeqNo) {
+        Epoch successor = null;
+        for (Epoch epoch : epochs.reversed()) {
+            long lastSeqNo = successor == null ? knownSeqNo : successor.firstSeqNo() - 1;
+            if (causes.contains(
+                    epoch.cause() != null ? epoch.cause() : LegacyEpochs.inferCause(epoch, lastSeqNo, successor))) {
+                return Optional.of(epoch);
+            }
+            successor = epoch;
+        }
+        return Optional.empty();
+    }
+
+    /** Appends an epoch that stores no cause. */
     public History appendEpoch(long id, long firstSeqNo) {
-        return new History(
-                Stream.concat(epochs.stream(), Stream.of(new Epoch(id, firstSeqNo)))
-                        .toList(),
-                reseedSeqNo);
+        return appendEpoch(new Epoch(id, firstSeqNo));
+    }
+
+    History appendEpoch(Epoch epoch) {
+        return new History(Stream.concat(epochs.stream(), Stream.of(epoch)).toList(), reseedSeqNo);
     }
 
     public long getLastEpochId() {

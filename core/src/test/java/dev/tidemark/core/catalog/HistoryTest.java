@@ -6,6 +6,22 @@ import org.junit.jupiter.api.Test;
 
 class HistoryTest {
     @Test
+    void takesAStoredCauseOverTheIdAndTheLengthOfAnEpoch() {
+        long id = LegacyEpochs.createRollbackEpochId(1);
+        History elected = History.EMPTY.appendEpoch(new History.Epoch(id, 1, EpochCause.ELECTION));
+        assertThat(elected.findPossibleRestoreSeqNo(1 + History.SKIPPED_SEQ_NO_COUNT))
+                .isZero();
+
+        History restored = elected.appendEpoch(new History.Epoch(2, 10, EpochCause.RESTORE));
+        assertThat(restored.endsWithRestore(12)).isTrue();
+
+        History rolledBack = restored.appendEpoch(new History.Epoch(3, 20, EpochCause.POSSIBLE_ROLLBACK));
+        assertThat(rolledBack.endsWithRestore(21)).isFalse();
+        assertThat(rolledBack.findRestoreSeqNo(21)).isEqualTo(10);
+        assertThat(rolledBack.findPossibleRestoreSeqNo(21)).isEqualTo(20);
+    }
+
+    @Test
     void findsThePositionAtWhichTwoHistoriesDiverge() {
         History prefix = History.EMPTY.appendEpoch(1, 1);
         History region = prefix.appendEpoch(2, 50);

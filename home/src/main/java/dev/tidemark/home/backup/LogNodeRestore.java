@@ -1,6 +1,8 @@
 package dev.tidemark.home.backup;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.ClusterConfig;
@@ -79,15 +81,18 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
     /**
      * Opens an epoch directly after the backup, so that every region that holds a later record has a conflicting
      * history. The first leader then continues above the lost records. Positions that follow the wall clock must not pass it, so
-     * they get the shorter of the two forms in {@link History#findRestoreSeqNo}.
+     * an epoch that stores no cause gets the shorter of the two forms in {@code LegacyEpochs}.
      */
     private AppliedState advanceState(AppliedState saved, long epochId) {
         long seqNo = saved.seqNo() + (followsClock() ? 2 : History.SKIPPED_SEQ_NO_COUNT);
-        History history = saved.catalog().history().appendEpoch(epochId, saved.seqNo() + 1);
+        History history = saved.catalog().extendHistory(epochId, saved.seqNo() + 1, EpochCause.RESTORE);
         Catalog catalog = saved.catalog()
                 .withSeqNo(seqNo)
                 .withWriteHold(holdsWrites ? WriteHold.createForBackup(saved.catalog(), saved.seqNo()) : null)
-                .withHistory(followsClock() ? history.appendEpoch(epochId, seqNo) : history)
+                .withHistory(
+                        followsClock() && !saved.catalog().supports(ClusterVersion.V0_4)
+                                ? history.appendEpoch(epochId, seqNo)
+                                : history)
                 .withTopology(
                         replacesTopology ? config.topology() : saved.catalog().topology());
         if (replacesTopology) {

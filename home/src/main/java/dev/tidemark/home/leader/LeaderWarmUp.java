@@ -3,6 +3,7 @@ package dev.tidemark.home.leader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
@@ -80,6 +81,7 @@ public final class LeaderWarmUp {
                         new DiscardingLog(),
                         1,
                         EPOCH_ID,
+                        EpochCause.ELECTION,
                         Settings.DEFAULTS,
                         loop,
                         loop,

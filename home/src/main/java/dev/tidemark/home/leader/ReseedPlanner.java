@@ -3,6 +3,7 @@ package dev.tidemark.home.leader;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Topology;
@@ -63,8 +64,8 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
         long seqNo = History.computeUnusedSeqNo(knownSeqNo, clockSeqNo);
         int highestGeneration =
                 statuses.stream().flatMap(ReseedPlanner::streamGenerations).reduce(0, Math::max);
-        History history =
-                new History(current.history().appendEpoch(epochId, seqNo).epochs(), seqNo);
+        History history = new History(
+                current.extendHistory(epochId, seqNo, EpochCause.RESEED).epochs(), seqNo);
         Catalog reseeded =
                 current.withSeqNo(seqNo).withHistory(history).withTopology(renewVotingSets(current.topology(), seqNo));
         return new CatalogEditor(reseeded, seqNo, editor.replicaCountsByRegion()).replaceGenerations(highestGeneration);

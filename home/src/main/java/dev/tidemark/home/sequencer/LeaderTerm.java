@@ -1,5 +1,6 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
@@ -23,6 +24,7 @@ public record LeaderTerm(
         ReplicatedLog log,
         long term,
         long epochId,
+        EpochCause epochCause,
         Settings settings,
         EventLoop loop,
         Executor workers,
@@ -39,6 +41,7 @@ public record LeaderTerm(
             ReplicatedLog log,
             long term,
             long epochId,
+            EpochCause epochCause,
             Settings settings,
             EventLoop loop,
             Executor workers,
@@ -50,6 +53,7 @@ public record LeaderTerm(
                 log,
                 term,
                 epochId,
+                epochCause,
                 settings,
                 loop,
                 workers,

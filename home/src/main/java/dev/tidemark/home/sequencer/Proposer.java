@@ -125,7 +125,7 @@ public final class Proposer {
         // The first batch of a cluster covers the unused positions from 1 on, so a stream from position 0 has no gap.
         open = new Proposal(applied.seqNo() + 1);
         nextSeqNo = applied.seqNo() == 0 ? term.settings().get(HomeSettings.FIRST_SEQ_NO) : open.firstSeqNo;
-        History history = catalog.history().appendEpoch(term.epochId(), nextSeqNo);
+        History history = catalog.extendHistory(term.epochId(), nextSeqNo, term.epochCause());
         if (catalog.history().endsWithRestore(applied.seqNo())) {
             nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
             catalog = catalog.withKnownLossSeqNo(nextSeqNo);

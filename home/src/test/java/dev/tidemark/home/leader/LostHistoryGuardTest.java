@@ -7,6 +7,7 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
@@ -75,7 +76,7 @@ class LostHistoryGuardTest {
         home.unusedSeqNo = CLOCK_SEQ_NO;
         home.createIndex("first", "{}");
         AppliedState saved = home.getApplied();
-        History history = History.EMPTY.appendEpoch(History.createRollbackEpochId(7), 1);
+        History history = History.EMPTY.appendEpoch(LegacyEpochs.createRollbackEpochId(7), 1);
         home.restoreState(new AppliedState(
                 saved.position(),
                 saved.seqNo(),

@@ -7,6 +7,7 @@ import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.store.AppliedState;
@@ -106,7 +107,7 @@ class LostWriteDetectorTest {
         home.simulation.runFor(Duration.ofSeconds(1));
         AppliedState saved = home.getApplied();
         History history =
-                saved.catalog().history().appendEpoch(History.createRollbackEpochId(saved.seqNo()), saved.seqNo());
+                saved.catalog().history().appendEpoch(LegacyEpochs.createRollbackEpochId(saved.seqNo()), saved.seqNo());
         home.restoreState(new AppliedState(
                 saved.position(), saved.seqNo(), saved.tick(), saved.catalog().withHistory(history)));
     }

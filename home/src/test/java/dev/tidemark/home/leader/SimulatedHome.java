@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -196,6 +197,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         this,
                         currentTerm,
                         epochId,
+                        EpochCause.ELECTION,
                         context.settings(),
                         context.loop(),
                         task -> runLater(1, task),

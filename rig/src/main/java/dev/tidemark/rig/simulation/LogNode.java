@@ -6,6 +6,7 @@ import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
 import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
@@ -134,6 +135,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
                         this,
                         term,
                         context.random().nextLong(),
+                        EpochCause.ELECTION,
                         context.settings(),
                         process,
                         workers,
