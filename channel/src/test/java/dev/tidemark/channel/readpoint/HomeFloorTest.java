@@ -123,7 +123,7 @@ class HomeFloorTest {
         region.network.getProcess("relay-2").kill();
 
         // The other history has a catalog at the same position.
-        region.homeHistory = History.EMPTY.appendEpoch(History.createRollbackEpochId(8), 1);
+        region.homeHistory = History.EMPTY.appendEpoch(LegacyEpochs.createRollbackEpochId(8), 1);
         region.catalog = region.catalog.withHistory(region.homeHistory);
         SimulatedDisk disk = new SimulatedDisk();
         region.startRelay("relay-2", disk);

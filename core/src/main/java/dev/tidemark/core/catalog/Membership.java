@@ -77,6 +77,11 @@ public final class Membership {
         acceptCatalog(catalog, true);
     }
 
+    /** Ends the precedence of the local log role, which no longer follows the log, until its next catalog. */
+    public synchronized void releaseHomeCatalog() {
+        hasHomeCatalog = false;
+    }
+
     private void acceptCatalog(Catalog catalog, boolean replacesOtherHistory) {
         versions.raiseRequiredVersion(catalog.clusterVersion());
         Snapshot observed = new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());

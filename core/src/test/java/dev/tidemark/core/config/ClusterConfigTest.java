@@ -56,9 +56,9 @@ class ClusterConfigTest {
             [log, relay]      | [relay]           | :3: [nodes]: expected at least 3 with role [log] in region [
             [log, relay]      | [log]             | :3: [nodes]: expected at least 3 with role [relay] in region [east]
             b, region: east   | b, region: west   | :3: [nodes]: expected at least 3 with role [relay] in region [east]
-            stale_after: 5s   | stale_after: 5    | :8: [settings.stale_after]: setting [stale_after]: expected
+            stale_after: 5s   | stale_after: 5    | :9: [settings.stale_after]: setting [stale_after]: expected
             stale_after: 5s   | stale_afer: 5s    | unknown setting [stale_afer]; the closest is [stale_after]
-            stale_after: 5s   | limits.max_id_bytes: 1 | :10: [settings.limits.max_id_bytes]: duplicate key
+            stale_after: 5s   | limits.max_id_bytes: 1 | :11: [settings.limits.max_id_bytes]: duplicate key
             home: east        | home: [east       | invalid YAML
             """)
     void namesTheKeyAndLineOfAMistake(String original, String replacement, String expectedMessage) {

@@ -356,6 +356,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
                 stopRecovery();
                 stopServer();
                 states.transitionTo(new Spare());
+                context.membership().releaseHomeCatalog();
                 checkpointReceiver.discardSpool();
             } else {
                 checkMember(running.member());
