@@ -160,7 +160,8 @@ public final class TextHarness {
     void addSearches(String workload, List<String[]> searches) throws Exception {
         if (workload.equals("mix")) {
             SearchQuery query = generator.createQuery(SearchMix.parseName("marketplace/mix"), random);
-            searches.add(new String[] {query.kind().getLabel(), query.toJson().toString()});
+            String countLimit = "{\"track_total_hits\":" + Integer.getInteger("countLimit", 10_000) + ",";
+            searches.add(new String[] {query.kind().getLabel(), countLimit + query.toJson().toString().substring(1)});
             return;
         }
         int id = random.nextInt(listingCount);

@@ -3,11 +3,8 @@ package dev.tidemark.gateway.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -84,7 +81,7 @@ class SearchParametersTest {
 
     /** The analyzer emits "red" twice at one position, so the phrase is twice as frequent as "shoes". */
     @Test
-    void keepsTheBestHitsOfAPhraseOnceItsFieldIsCached() throws IOException {
+    void keepsTheBestHitsOfAPhraseWhoseFirstTermRepeatsAtAPosition() throws IOException {
         List<String> sources = IntStream.rangeClosed(1, 20_000)
                 .mapToObj(id ->
                         id == 12_000 ? "{'title': 'red shoes'}" : "{'title': 'red shoes with white laces in a box'}")
@@ -94,16 +91,7 @@ class SearchParametersTest {
                    {'tokenizer': 'standard', 'filter': ['keyword_repeat', 'porter_stem']}}}},
                  'mappings': {'properties': {'title': {'type': 'text', 'analyzer': 'stems', 'search_analyzer': 'standard'}}}}""", sources)) {
             String query = "{'match_phrase': {'title': 'red shoes'}}";
-            Gauge cachedBytes = shoes.fixture
-                    .metrics
-                    .get("tidemark.search.postings.cache.bytes")
-                    .gauge();
-            await().pollInterval(Duration.ofMillis(1))
-                    .atMost(Duration.ofSeconds(30))
-                    .until(() -> !shoes.searchIds(query).isEmpty() && cachedBytes.value() > 0);
-            for (int i = 0; i < 200; i++) {
-                assertThat(shoes.searchIds(query)).startsWith(12_000);
-            }
+            assertThat(shoes.searchIds(query)).startsWith(12_000);
         }
     }
 

@@ -32,7 +32,7 @@ final class MappedFieldsProducer extends FieldsProducer {
             MappedTerms.SegmentFiles files = new MappedTerms.SegmentFiles(
                     MappedFile.fromInput(lists),
                     lists.toString(),
-                    positions.randomAccessSlice(0, positions.length()),
+                    MappedFile.fromInput(positions),
                     state.segmentInfo.maxDoc());
             dictionary.seek(dictionary.length() - CodecUtil.footerLength() - Long.BYTES);
             dictionary.seek(dictionary.readLong());

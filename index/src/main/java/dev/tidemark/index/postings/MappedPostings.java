@@ -4,6 +4,8 @@ import static dev.tidemark.index.postings.MappedFile.LONG_LAYOUT;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.IndexOptions;
@@ -25,6 +27,16 @@ public final class MappedPostings {
     private static final int SATURATED_FREQUENCY = 0xFF;
     private static final int POSITION_BITS_SHIFT = 16;
     private static final int POSITION_OFFSET_SHIFT = 21;
+
+    /** For each width, the first bit of each value that fits a word at any bit offset. */
+    private static final long[] FIRST_BITS_BY_WIDTH = IntStream.range(0, Integer.SIZE)
+            .mapToLong(MappedPostings::markFirstBits)
+            .toArray();
+
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** The file has at least this much padding. */
+    private static final int MAX_PREFETCHED_BYTES = 4 * CACHE_LINE_BYTES;
 
     private final MappedTerms.SegmentFiles files;
     private final MemorySegment memory;
@@ -89,6 +101,21 @@ public final class MappedPostings {
         return docIds;
     }
 
+    /** Loads the first cache lines of a list with frequencies; a keyword's list is often not read. The result is meaningless. */
+    int prefetchStart() {
+        if (!MappedPostingsFormat.hasFrequencies(options)) {
+            return 0;
+        }
+        long byteCount =
+                Math.min(MAX_PREFETCHED_BYTES, (long) header.docFreq() * Character.BYTES + header.getImpactBytes());
+        files.lists().loadRange(header.listOffset(), byteCount);
+        int sum = 0;
+        for (long offset = 0; offset < byteCount; offset += CACHE_LINE_BYTES) {
+            sum += memory.get(ValueLayout.JAVA_BYTE, header.listOffset() + offset);
+        }
+        return sum;
+    }
+
     private DocIdList openList() throws IOException {
         DocIdLayout layout = DocIdLayout.selectLayout(header.docFreq(), files.maxDoc());
         long offset = header.listOffset();
@@ -112,7 +139,38 @@ public final class MappedPostings {
     }
 
     public ImpactsEnum openCursor() throws IOException {
-        return new MappedPostingsEnum(this, MappedPostingsFormat.hasPositions(options) ? files.positions() : null);
+        return new MappedPostingsEnum(this);
+    }
+
+    /** Returns null if the field has no positions. */
+    public @Nullable PositionCursor openPositions() {
+        return MappedPostingsFormat.hasPositions(options) ? new PositionCursor(this, files.positions()) : null;
+    }
+
+    /** Counts each bit of the frequencies in a whole word of impacts at once. */
+    long sumFrequencies(int fromIndex, int toIndex) throws IOException {
+        long sum = (long) toIndex - fromIndex;
+        int normBits = header.normBits();
+        long bitOffset = (long) fromIndex * impactBits;
+        long endBitOffset = normBits == impactBits ? bitOffset : (long) toIndex * impactBits;
+        impactVerifier.verifyBytes(impactsOffset + (bitOffset >>> 3), impactsOffset + (endBitOffset >>> 3) + 1);
+        long firstBits = FIRST_BITS_BY_WIDTH[impactBits];
+        for (int step = Long.bitCount(firstBits) * impactBits; bitOffset < endBitOffset; bitOffset += step) {
+            long word = memory.get(LONG_LAYOUT, impactsOffset + (bitOffset >>> 3)) >>> (bitOffset & 7);
+            long mask = firstBits & ((1L << Math.min(step, endBitOffset - bitOffset)) - 1);
+            for (int bit = normBits; bit < impactBits; bit++) {
+                sum += (long) Long.bitCount((word >>> bit) & mask) << (bit - normBits);
+            }
+        }
+        return sum;
+    }
+
+    private static long markFirstBits(int width) {
+        long bits = 0;
+        for (int bit = 0; width > 0 && bit + width <= Long.SIZE - Byte.SIZE; bit += width) {
+            bits |= 1L << bit;
+        }
+        return bits;
     }
 
     public int readImpact(int index) throws IOException {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import org.apache.lucene.index.FreqAndNormBuffer;
 import org.apache.lucene.index.Impacts;
 import org.apache.lucene.index.ImpactsEnum;
-import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ final class MappedPostingsEnum extends ImpactsEnum {
     private final DocIdList docIds;
 
     /** Null if the field has no positions. */
-    private final @Nullable RandomAccessInput positions;
+    private final @Nullable PositionCursor positions;
 
     // The doc ids of the postings from bufferStart to before bufferEnd.
     private final int[] buffer;
@@ -29,16 +28,13 @@ final class MappedPostingsEnum extends ImpactsEnum {
     private int index = -1;
     private int docId = -1;
 
-    // The posting whose positions were last read, and the bit offsets of its next position and of their end.
+    /** The posting whose positions were last read. */
     private int positionedIndex = -1;
-    private long positionBitOffset;
-    private long endBitOffset;
-    private int positionBits;
 
-    MappedPostingsEnum(MappedPostings postings, @Nullable RandomAccessInput positions) throws IOException {
+    MappedPostingsEnum(MappedPostings postings) throws IOException {
         this.postings = postings;
         docIds = postings.getDocIds();
-        this.positions = positions;
+        positions = postings.openPositions();
         buffer = new int[Math.min(2 * BLOCK_SIZE, postings.getDocFreq())];
     }
 
@@ -86,11 +82,7 @@ final class MappedPostingsEnum extends ImpactsEnum {
 
     @Override
     public int freq() throws IOException {
-        return readFrequency(index);
-    }
-
-    private int readFrequency(int postingIndex) throws IOException {
-        return MappedPostings.decodeFrequency(postings.readImpact(postingIndex));
+        return MappedPostings.decodeFrequency(postings.readImpact(index));
     }
 
     @Override
@@ -99,26 +91,10 @@ final class MappedPostingsEnum extends ImpactsEnum {
             return -1;
         }
         if (positionedIndex != index) {
-            seekPositions();
+            positions.seekPosting(index);
+            positionedIndex = index;
         }
-        int position =
-                BitWriter.extractBits(positions.readLong(positionBitOffset >>> 3), positionBitOffset, positionBits);
-        positionBitOffset += positionBits;
-        return position;
-    }
-
-    /** Skips the positions of the block's earlier postings, by summing their frequencies. */
-    private void seekPositions() throws IOException {
-        int block = index / BLOCK_SIZE;
-        if (positionedIndex < block * BLOCK_SIZE) {
-            positionedIndex = block * BLOCK_SIZE - 1;
-            positionBits = postings.readPositionBits(block);
-            endBitOffset = postings.readPositionOffset(block) * Byte.SIZE;
-        }
-        while (positionedIndex < index) {
-            positionBitOffset = endBitOffset;
-            endBitOffset += (long) readFrequency(++positionedIndex) * positionBits;
-        }
+        return positions.readNextPosition();
     }
 
     @Override

@@ -1,12 +1,13 @@
 package dev.tidemark.index.postings;
 
 import java.io.IOException;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.Terms;
-import org.apache.lucene.store.RandomAccessInput;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** One field of a segment. Thread-safe. */
@@ -15,9 +16,13 @@ public final class MappedTerms extends Terms {
     private final TermDictionary dictionary;
     private final FieldHeader header;
     private final IndexOptions options;
+    private volatile @Nullable SharedTerms sharedTerms;
 
-    /** The files that a segment's fields share. They are mapped, so reads at an absolute offset are thread-safe. */
-    record SegmentFiles(MappedFile lists, String listsName, RandomAccessInput positions, int maxDoc) {}
+    /** The instance {@code otherHeader} identifies the other field, and keeps none of its memory reachable. */
+    private record SharedTerms(FieldHeader otherHeader, FixedBitSet ordinals) {}
+
+    /** The files that a segment's fields share.  */
+    record SegmentFiles(MappedFile lists, String listsName, MappedFile positions, int maxDoc) {}
 
     MappedTerms(SegmentFiles files, TermDictionary dictionary, FieldHeader header, IndexOptions options) {
         this.files = files;
@@ -30,13 +35,14 @@ public final class MappedTerms extends Terms {
      * Looks {@code terms[i]} up in each {@code fields[i]} that is not null. Each lookup is a chain of cache misses, so short
      * loops first load each link of all chains, whose misses then overlap.
      */
+    @SuppressWarnings("ReferenceEquality")
     public static @Nullable MappedPostings[] findPostings(@Nullable MappedTerms[] fields, BytesRef[] terms)
             throws IOException {
         int[] hashes = new int[fields.length];
         long[] offsets = new long[fields.length];
         for (int i = 0; i < fields.length; i++) {
             MappedTerms field = fields[i];
-            hashes[i] = FieldHeader.hashTerm(terms[i]);
+            hashes[i] = i > 0 && terms[i] == terms[i - 1] ? hashes[i - 1] : FieldHeader.hashTerm(terms[i]);
             offsets[i] = field == null ? 0 : field.dictionary.getBucketOffset(hashes[i]);
         }
         prefetchOffsets(fields, offsets);
@@ -53,6 +59,10 @@ public final class MappedTerms extends Terms {
                 lists[i] = field.openPostings(entry);
             }
         }
+        for (int i = 0; i < fields.length; i++) {
+            MappedPostings list = lists[i];
+            offsets[i] = list == null ? 0 : list.prefetchStart();
+        }
         return lists;
     }
 
@@ -68,9 +78,10 @@ public final class MappedTerms extends Terms {
 
     /**
      * Passes at least the terms with {@code prefix} within {@code editCount} edits of {@code term} to {@code visitor},
-     * which must not keep them.
+     * with their ordinals, except the {@code skippedOrdinals}. The visitor must not keep a term.
      */
-    public void visitSimilarTerms(BytesRef term, BytesRef prefix, int editCount, Consumer<BytesRef> visitor)
+    public void visitSimilarTerms(
+            BytesRef term, BytesRef prefix, int editCount, Bits skippedOrdinals, ObjIntConsumer<BytesRef> visitor)
             throws IOException {
         int fromOrdinal = 0;
         int toOrdinal = header.termCount();
@@ -83,7 +94,21 @@ public final class MappedTerms extends Terms {
             toOrdinal = dictionary.findCeilingOrdinal(afterPrefix.get(), 0, header.termCount(), scratch);
             fromOrdinal = dictionary.findCeilingOrdinal(prefix, 0, header.termCount(), scratch);
         }
-        dictionary.visitSimilarTerms(term, editCount, fromOrdinal, toOrdinal, visitor);
+        dictionary.visitSimilarTerms(term, editCount, fromOrdinal, toOrdinal, skippedOrdinals, visitor);
+    }
+
+    /**
+     * Returns bits, by ordinal, in which callers mark the terms that {@code other} has too. The marks last until a call with
+     * another argument. A race between two threads can only lose a mark.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public FixedBitSet getSharedTermBits(MappedTerms other) {
+        SharedTerms shared = sharedTerms;
+        if (shared == null || shared.otherHeader() != other.header) {
+            shared = new SharedTerms(other.header, new FixedBitSet(header.termCount()));
+            sharedTerms = shared;
+        }
+        return shared.ordinals();
     }
 
     @Override

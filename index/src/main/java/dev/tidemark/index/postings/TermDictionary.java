@@ -3,16 +3,20 @@ package dev.tidemark.index.postings;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies the dictionary that a {@link FieldHeader} describes. Thread-safe. */
 final class TermDictionary {
     private static final int SIGNATURES_PER_BATCH = 1024;
+
+    /** The cache misses of about this many candidates overlap. */
+    private static final int CANDIDATES_PER_BATCH = 64;
 
     private final MappedFile file;
     private final MemorySegment memory;
@@ -115,25 +119,65 @@ final class TermDictionary {
         return entry.term;
     }
 
-    /** Passes at least the terms in the range that are within {@code editCount} edits of {@code term} to {@code visitor}. */
-    void visitSimilarTerms(BytesRef term, int editCount, int fromOrdinal, int toOrdinal, Consumer<BytesRef> visitor)
+    /** Implements {@link MappedTerms#visitSimilarTerms} for a range of ordinals. */
+    void visitSimilarTerms(
+            BytesRef term,
+            int editCount,
+            int fromOrdinal,
+            int toOrdinal,
+            Bits skippedOrdinals,
+            ObjIntConsumer<BytesRef> visitor)
             throws IOException {
         int signature = TermSignature.computeSignature(term);
+        int[] ordinals = new int[Math.min(CANDIDATES_PER_BATCH + SIGNATURES_PER_BATCH, toOrdinal - fromOrdinal)];
+        int candidateCount = 0;
+        for (int first = fromOrdinal, end; first < toOrdinal; first = end) {
+            end = first + Math.min(SIGNATURES_PER_BATCH, toOrdinal - first);
+            file.verifyRange(
+                    field.getSignaturesOffset() + (long) first * Integer.BYTES, (long) (end - first) * Integer.BYTES);
+            candidateCount =
+                    appendCandidates(signature, editCount, first, end, skippedOrdinals, ordinals, candidateCount);
+            if (candidateCount >= CANDIDATES_PER_BATCH || end == toOrdinal) {
+                visitTerms(ordinals, candidateCount, visitor);
+                candidateCount = 0;
+            }
+        }
+    }
+
+    /** Appends the ordinals in the range whose signatures are near {@code target}, and returns the new count. */
+    private int appendCandidates(
+            int target,
+            int editCount,
+            int fromOrdinal,
+            int toOrdinal,
+            Bits skippedOrdinals,
+            int[] ordinals,
+            int oldCount) {
+        long signaturesOffset = field.getSignaturesOffset();
+        int count = oldCount;
+        for (int first = fromOrdinal; first < toOrdinal; first += TermSignature.LANE_COUNT) {
+            long lanes = TermSignature.findSimilarLanes(
+                    target, editCount, memory, signaturesOffset + (long) first * Integer.BYTES);
+            for (; lanes != 0 && first + Long.numberOfTrailingZeros(lanes) < toOrdinal; lanes &= lanes - 1) {
+                ordinals[count] = first + Long.numberOfTrailingZeros(lanes);
+                count += skippedOrdinals.get(ordinals[count]) ? 0 : 1;
+            }
+        }
+        return count;
+    }
+
+    private void visitTerms(int[] ordinals, int count, ObjIntConsumer<BytesRef> visitor) throws IOException {
+        // The first two loops only let the cache misses overlap.
+        long[] offsets = new long[count];
+        for (int i = 0; i < count; i++) {
+            offsets[i] = readEntryOffset(ordinals[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            offsets[i] = prefetchByte(Math.min(offsets[i], field.bucketsOffset()));
+        }
         Entry entry = new Entry();
-        int[] values = new int[Math.min(SIGNATURES_PER_BATCH, toOrdinal - fromOrdinal)];
-        int[] indexes = new int[values.length];
-        for (int first = fromOrdinal; first < toOrdinal; first += values.length) {
-            int count = Math.min(values.length, toOrdinal - first);
-            long offset = field.getSignaturesOffset() + (long) first * Integer.BYTES;
-            file.verifyRange(offset, (long) count * Integer.BYTES);
-            MemorySegment.copy(memory, MappedFile.INT_LAYOUT, offset, values, 0, count);
-            int candidateCount = TermSignature.selectSimilarTerms(signature, editCount, values, count, indexes);
-            for (int i = 0; i < candidateCount; i++) {
-                values[i] = prefetchByte(Math.min(readEntryOffset(first + indexes[i]), field.bucketsOffset()));
-            }
-            for (int i = 0; i < candidateCount; i++) {
-                visitor.accept(readEntry(first + indexes[i], entry));
-            }
+        for (int i = 0; i < count; i++) {
+            visitor.accept(readEntry(ordinals[i], entry), ordinals[i]);
         }
     }
 

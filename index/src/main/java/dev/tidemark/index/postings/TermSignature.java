@@ -1,5 +1,10 @@
 package dev.tidemark.index.postings;
 
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -7,6 +12,9 @@ import org.apache.lucene.util.BytesRef;
  * changes the length by at most 1, sets at most one bit and clears at most one. Signatures are stored, so changing their definition changes the file format.
  */
 public final class TermSignature {
+    private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+    static final int LANE_COUNT = SPECIES.length();
+
     private static final int CHARACTER_BITS = 27;
     private static final int CHARACTER_MASK = (1 << CHARACTER_BITS) - 1;
 
@@ -35,20 +43,31 @@ public final class TermSignature {
     }
 
     /**
-     * Writes the indexes of the first {@code count} {@code signatures} that may be within {@code editCount} edits of {@code target},
-     * and returns their number. It overwrites {@code signatures}.
+     * Returns a bit for each of the {@link #LANE_COUNT} signatures from {@code offset} that may be within {@code editCount} edits of
+     * {@code target}.
      */
-    static int selectSimilarTerms(int target, int editCount, int[] signatures, int count, int[] indexes) {
-        // A loop of its own, which the compiler vectorizes.
-        for (int i = 0; i < count; i++) {
-            signatures[i] = computeMinDistance(target, signatures[i]);
+    static long findSimilarLanes(int target, int editCount, MemorySegment memory, long offset) {
+        if (!BucketedDocIds.USES_VECTORS || offset + SPECIES.vectorByteSize() > memory.byteSize()) {
+            return compareLanes(target, editCount, memory, offset);
         }
-        int selectedCount = 0;
-        for (int i = 0; i < count; i++) {
-            if (signatures[i] <= editCount) {
-                indexes[selectedCount++] = i;
-            }
+        IntVector signatures = IntVector.fromMemorySegment(SPECIES, memory, offset, ByteOrder.LITTLE_ENDIAN);
+        IntVector growth =
+                signatures.lanewise(VectorOperators.LSHR, CHARACTER_BITS).sub(target >>> CHARACTER_BITS);
+        IntVector removedCounts = signatures.not().and(target & CHARACTER_MASK).lanewise(VectorOperators.BIT_COUNT);
+        IntVector addedCounts = signatures.and(~target & CHARACTER_MASK).lanewise(VectorOperators.BIT_COUNT);
+        return removedCounts
+                .add(growth.max(0))
+                .max(addedCounts.sub(growth.min(0)))
+                .compare(VectorOperators.LE, editCount)
+                .toLong();
+    }
+
+    private static long compareLanes(int target, int editCount, MemorySegment memory, long offset) {
+        long lanes = 0;
+        for (long lane = 0; lane < Math.min(LANE_COUNT, (memory.byteSize() - offset) / Integer.BYTES); lane++) {
+            int signature = memory.get(MappedFile.INT_LAYOUT, offset + lane * Integer.BYTES);
+            lanes |= computeMinDistance(target, signature) <= editCount ? 1L << lane : 0;
         }
-        return selectedCount;
+        return lanes;
     }
 }

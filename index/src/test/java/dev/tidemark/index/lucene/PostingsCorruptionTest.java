@@ -27,6 +27,7 @@ import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOSupplier;
@@ -108,7 +109,12 @@ class PostingsCorruptionTest {
             });
             reads.add(() -> {
                 List<String> similarTerms = new ArrayList<>();
-                terms.visitSimilarTerms(term, new BytesRef(), 0, similar -> similarTerms.add(similar.utf8ToString()));
+                terms.visitSimilarTerms(
+                        term,
+                        new BytesRef(),
+                        0,
+                        new Bits.MatchNoBits(DOCS_PER_POSTING.size()),
+                        (similar, _) -> similarTerms.add(similar.utf8ToString()));
                 return (long) similarTerms.hashCode();
             });
         }

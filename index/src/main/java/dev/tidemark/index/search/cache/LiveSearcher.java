@@ -2,10 +2,12 @@ package dev.tidemark.index.search.cache;
 
 import dev.tidemark.query.dsl.ShardSearcher;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -46,6 +48,7 @@ public final class LiveSearcher extends ShardSearcher {
 
     private final CachedShard shard;
     private final Map<Term, ShardTerm> terms;
+    private final Queue<ShardTerm> pendingTerms = new ArrayDeque<>();
     private final Runnable deadlineCheck;
     private @Nullable IndexReader cachedReader;
 
@@ -67,7 +70,8 @@ public final class LiveSearcher extends ShardSearcher {
         ShardTerm result = terms.get(term);
         if (result == null) {
             deadlineCheck.run();
-            result = new ShardTerm(shard, term);
+            result = new ShardTerm(shard, term, pendingTerms);
+            pendingTerms.add(result);
             terms.put(term, result);
         }
         return result;

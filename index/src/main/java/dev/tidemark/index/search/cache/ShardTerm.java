@@ -3,7 +3,11 @@ package dev.tidemark.index.search.cache;
 import dev.tidemark.index.postings.MappedPostings;
 import dev.tidemark.index.postings.MappedTerms;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
@@ -16,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One term in the segments of one shard, for one search. Each segment looks it up at most once. Not thread-safe. */
 public final class ShardTerm {
+    /** The processor overlaps no more cache misses than those of this many lookups. */
+    private static final int LOOKUPS_PER_BATCH = 64;
+
+    private final Queue<ShardTerm> pendingTerms;
     private final CachedShard shard;
     private final Term term;
     private final ShardField field;
@@ -31,7 +39,9 @@ public final class ShardTerm {
     /** {@code docFreq} is 0 if the segment lacks the term. */
     private record Position(TermsEnum cursor, int docFreq) {}
 
-    ShardTerm(CachedShard shard, Term term) throws IOException {
+    /** The caller adds the term to {@code pendingTerms}, the search's terms that are not yet looked up. */
+    ShardTerm(CachedShard shard, Term term, Queue<ShardTerm> pendingTerms) throws IOException {
+        this.pendingTerms = pendingTerms;
         this.shard = shard;
         this.term = term;
         field = shard.getField(term.field());
@@ -45,11 +55,35 @@ public final class ShardTerm {
     /** Returns null if {@code segment} lacks the term, is in memory, or has an older format. */
     public @Nullable MappedPostings findMappedPostings(CachedSegment segment) throws IOException {
         if (lists == null) {
-            BytesRef[] terms = new BytesRef[positions.length];
-            Arrays.fill(terms, term.bytes());
-            lists = MappedTerms.findPostings(field.mappedTerms, terms);
+            lookUpTerms();
         }
-        return lists[segment.getIndex()];
+        return Objects.requireNonNull(lists)[segment.getIndex()];
+    }
+
+    /** Looks this term up together with some pending ones. */
+    private void lookUpTerms() throws IOException {
+        int segmentCount = positions.length;
+        List<ShardTerm> batch = new ArrayList<>(List.of(this));
+        while (batch.size() * segmentCount < LOOKUPS_PER_BATCH && !pendingTerms.isEmpty()) {
+            ShardTerm pending = pendingTerms.remove();
+            if (pending.lists == null && !pending.equals(this)) {
+                batch.add(pending);
+            }
+        }
+        @Nullable MappedTerms[] fields = new MappedTerms[batch.size() * segmentCount];
+        BytesRef[] terms = new BytesRef[fields.length];
+        for (int i = 0; i < batch.size(); i++) {
+            System.arraycopy(batch.get(i).field.mappedTerms, 0, fields, i * segmentCount, segmentCount);
+            Arrays.fill(
+                    terms,
+                    i * segmentCount,
+                    (i + 1) * segmentCount,
+                    batch.get(i).term.bytes());
+        }
+        @Nullable MappedPostings[] results = MappedTerms.findPostings(fields, terms);
+        for (int i = 0; i < batch.size(); i++) {
+            batch.get(i).lists = Arrays.copyOfRange(results, i * segmentCount, (i + 1) * segmentCount);
+        }
     }
 
     /** Counts deleted documents too. */

@@ -7,9 +7,12 @@ import dev.tidemark.query.dsl.ShardSearcher.SimilarTerm;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.lucene.index.MultiTerms;
@@ -17,7 +20,9 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.UnicodeUtil;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
@@ -27,6 +32,9 @@ import org.apache.lucene.util.automaton.CompiledAutomaton;
  * they differ between replicas.
  */
 final class TermExpansions {
+
+    private static final int MAX_REMEMBERED_BYTES = 1 << 21;
+    private static final int BYTES_PER_REMEMBERED_TERM = 80;
 
     private TermExpansions() {}
 
@@ -71,12 +79,13 @@ final class TermExpansions {
         };
         BytesRef prefix = new BytesRef(new String(target, 0, fixedLength));
         CompiledAutomaton automaton = null;
+        List<MappedTerms> mappedFields = new ArrayList<>();
         for (CachedSegment segment : searcher.getSegments()) {
             searcher.checkDeadline();
 
             Terms terms = segment.getReader().terms(term.field());
             if (terms instanceof MappedTerms mapped) {
-                mapped.visitSimilarTerms(term.bytes(), prefix, editCount, addIfSimilar);
+                mappedFields.add(mapped);
             } else if (terms instanceof MemoryTerms recent) {
                 // Testing every term is cheaper than sorting them and compiling an automaton.
                 int signature = TermSignature.computeSignature(term.bytes());
@@ -96,9 +105,51 @@ final class TermExpansions {
                 }
             }
         }
+        visitMappedTerms(searcher, mappedFields, term.bytes(), prefix, editCount, addIfSimilar);
         return similarTerms.values().stream()
                 .sorted(Comparator.comparingDouble(SimilarTerm::similarity).reversed())
                 .toList();
+    }
+
+    /**
+     * Segments share most of their words. So a candidate that the largest dictionary has too is marked in the others, where
+     * later searches skip it.
+     */
+    private static void visitMappedTerms(
+            LiveSearcher searcher,
+            List<MappedTerms> fields,
+            BytesRef term,
+            BytesRef prefix,
+            int editCount,
+            Consumer<BytesRef> visitor)
+            throws IOException {
+        if (fields.isEmpty()) {
+            return;
+        }
+        MappedTerms largest = Collections.max(fields, Comparator.comparingLong(MappedTerms::size));
+        Set<BytesRef> candidates = new HashSet<>();
+        largest.visitSimilarTerms(
+                term, prefix, editCount, new Bits.MatchNoBits((int) largest.size()), (candidate, _) -> {
+                    visitor.accept(candidate);
+                    if (fields.size() > 1
+                            && (long) candidates.size() * (candidate.length + BYTES_PER_REMEMBERED_TERM)
+                                    < MAX_REMEMBERED_BYTES) {
+                        candidates.add(BytesRef.deepCopyOf(candidate));
+                    }
+                });
+        for (MappedTerms field : fields) {
+            searcher.checkDeadline();
+            if (!field.equals(largest)) {
+                FixedBitSet sharedOrdinals = field.getSharedTermBits(largest);
+                field.visitSimilarTerms(term, prefix, editCount, sharedOrdinals, (candidate, ordinal) -> {
+                    if (candidates.contains(candidate)) {
+                        sharedOrdinals.set(ordinal);
+                    } else {
+                        visitor.accept(candidate);
+                    }
+                });
+            }
+        }
     }
 
     private static int[] decodeCodePoints(BytesRef term) {

@@ -50,33 +50,30 @@ final class DisjunctionPlan extends Plan {
     @Nullable
     Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
         double[] minScores = new double[clauses.size()];
-        boolean[] nonEssential = new boolean[clauses.size()];
-        if (minScore > 0) {
-            distributeMinScore(range, minScore, minScores, nonEssential);
-        }
+        double[] leadMinScores = minScore > 0 ? distributeMinScore(range, minScore, minScores) : minScores;
         if (minClauseCount == 1) {
-            return DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, minScores, nonEssential));
+            return DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, leadMinScores));
         }
         if (workspace.repeatedOpeningDepth == MAX_REPEATED_OPENING_DEPTH) {
-            List<Matcher> counted = openClauses(range, leadCost, minScores, new boolean[clauses.size()]);
+            List<Matcher> counted = openClauses(range, leadCost, minScores);
             return counted.size() < minClauseCount
                     ? null
                     : new CountingMatcher(counted, minClauseCount, Integer.MAX_VALUE, Matcher.VERIFICATION_COST);
         }
         workspace.repeatedOpeningDepth++;
-        Matcher matcher = createMatcherWithLead(range, leadCost, minScores, nonEssential);
+        Matcher matcher = createMatcherWithLead(range, leadCost, minScores, leadMinScores);
         workspace.repeatedOpeningDepth--;
         return matcher;
     }
 
     private @Nullable Matcher createMatcherWithLead(
-            DocRange range, long leadCost, double[] minScores, boolean[] nonEssential) throws IOException {
-        Matcher union = DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, minScores, nonEssential));
+            DocRange range, long leadCost, double[] minScores, double[] leadMinScores) throws IOException {
+        Matcher union = DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, leadMinScores));
         if (union == null) {
             return null;
         }
-        Arrays.fill(nonEssential, false);
-        List<Matcher> leads = openClauses(range, leadCost, minScores, nonEssential);
+
+        List<Matcher> leads = openClauses(range, leadCost, minScores);
         if (leads.size() < minClauseCount) {
             return null;
         }
@@ -84,7 +81,7 @@ final class DisjunctionPlan extends Plan {
         leads.sort(Comparator.comparingLong(Matcher::getCost));
         Matcher cheapest = DisjunctionMatcher.uniteMatchers(leads.subList(0, leads.size() - minClauseCount + 1));
         Matcher lead = cheapest != null && cheapest.getCost() < union.getCost() ? cheapest : union;
-        List<Matcher> counted = openClauses(range, Math.min(leadCost, lead.getCost()), minScores, nonEssential);
+        List<Matcher> counted = openClauses(range, Math.min(leadCost, lead.getCost()), minScores);
         return counted.isEmpty()
                 ? null
                 : ConjunctionMatcher.intersectMatchers(
@@ -94,34 +91,32 @@ final class DisjunctionPlan extends Plan {
 
     /**
      * Computes the score that a competitive document needs in each clause that it matches, or under a low tie breaker in
-     * its best clause. As in the MaxScore algorithm, the weakest clauses are non-essential if even their sum is too low.
+     * its best clause. Returns the scores of which it reaches at least one.
      */
-    private void distributeMinScore(DocRange range, double minScore, double[] minScores, boolean[] nonEssential)
-            throws IOException {
-        // A maximum's bits above its clause's index, which sort by that maximum.
-        long[] maxima = new long[clauses.size()];
+    private double[] distributeMinScore(DocRange range, double minScore, double[] minScores) throws IOException {
+        if (tieBreaker == 0) {
+            Arrays.fill(minScores, minScore);
+            return minScores;
+        }
+        ScoreLimits limits = new ScoreLimits(clauses, range);
         double sum = 0;
-        for (int i = 0; i < maxima.length; i++) {
-            float maximum = clauses.get(i).getMaxScore(range);
-            maxima[i] = ((long) Float.floatToRawIntBits(maximum) << Integer.SIZE) | i;
-            sum += maximum;
+        for (int i = 0; i < minScores.length; i++) {
+            sum += limits.getMaxScore(i);
         }
-        Arrays.sort(maxima);
         boolean summed = tieBreaker > 0.5;
-        double weakerSum = 0;
-        for (long entry : maxima) {
-            float maximum = Float.intBitsToFloat((int) (entry >> Integer.SIZE));
-            minScores[(int) entry] = subtractScore(minScore, (summed ? 1 : tieBreaker) * sumOtherScores(sum, maximum));
-            nonEssential[(int) entry] = summed && maximum < subtractScore(minScore, weakerSum);
-            weakerSum += maximum;
+        double[] leadMinScores = summed ? limits.computeLimits(minScore) : minScores;
+        for (int i = 0; i < minScores.length; i++) {
+            minScores[i] =
+                    subtractScore(minScore, (summed ? 1 : tieBreaker) * sumOtherScores(sum, limits.getMaxScore(i)));
+            leadMinScores[i] = limits.getMaxScore(i) == 0 ? minScore : Math.max(leadMinScores[i], minScores[i]);
         }
+        return leadMinScores;
     }
 
-    private List<Matcher> openClauses(DocRange range, long leadCost, double[] minScores, boolean[] skipped)
-            throws IOException {
+    private List<Matcher> openClauses(DocRange range, long leadCost, double[] minScores) throws IOException {
         List<Matcher> matchers = new ArrayList<>(clauses.size());
         for (int i = 0; i < minScores.length; i++) {
-            Matcher matcher = skipped[i] ? null : clauses.get(i).openMatcher(range, leadCost, minScores[i]);
+            Matcher matcher = clauses.get(i).openMatcher(range, leadCost, minScores[i]);
             if (matcher != null) {
                 matchers.add(matcher);
             }
@@ -142,6 +137,18 @@ final class DisjunctionPlan extends Plan {
             return tieBreaker == 0 ? best : (float) sum;
         }
         return Math.nextUp(combineScores(best, sum));
+    }
+
+    @Override
+    float getSecondMaxScore(DocRange range) throws IOException {
+        float best = 0;
+        float second = 0;
+        for (int i = 0; tieBreaker == 0 && i < clauses.size(); i++) {
+            float maximum = clauses.get(i).getMaxScore(range);
+            second = Math.max(second, Math.min(best, maximum));
+            best = Math.max(best, maximum);
+        }
+        return second;
     }
 
     @Override

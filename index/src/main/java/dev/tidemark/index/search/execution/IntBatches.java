@@ -38,4 +38,16 @@ final class IntBatches {
         }
         return retainedCount;
     }
+
+    /** Writes the documents whose score is at least {@code minScore}, and their {@code indexes} in the batch; returns their number. No score is negative. */
+    static int selectByScore(
+            int[] docIds, int count, float[] scores, double minScore, int[] selectedIds, int[] indexes) {
+        // The bits of floats that are not negative compare as the floats do.
+        int minBits = Float.floatToRawIntBits((float) minScore) + ((float) minScore < minScore ? 1 : 0);
+        for (int i = 0; i < count; i++) {
+            selectedIds[i] = docIds[i]
+                    | (((Float.floatToRawIntBits(scores[i]) & Integer.MAX_VALUE) - minBits) >> (Integer.SIZE - 1));
+        }
+        return compactNonNegative(selectedIds, count, indexes);
+    }
 }

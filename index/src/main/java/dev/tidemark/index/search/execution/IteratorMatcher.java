@@ -75,7 +75,7 @@ final class IteratorMatcher extends Matcher {
         if (confirmation == null) {
             return true;
         }
-        workspace.checkDeadline();
+        workspace.maybeCheckDeadline();
         return confirmation.matches();
     }
 

@@ -64,6 +64,14 @@ public abstract class Plan {
         return hasConstantScore() ? constantScore : Math.min(computeMaxScore(range), Float.MAX_VALUE);
     }
 
+    /**
+     * Returns a score above which a matcher for {@code range} needs only its strongest clause, or 0. It guides pruning, and
+     * cannot change a result.
+     */
+    float getSecondMaxScore(DocRange range) throws IOException {
+        return 0;
+    }
+
     /** Returns a scorer for documents that match. */
     public final BatchScorer openScorer(CachedSegment segment) throws IOException {
         workspace.enterClause();

@@ -159,6 +159,9 @@ public final class QueryPlanner {
                 return scoring.boost() * (float) idfSum;
             }));
         }
+        if (terms.size() > 1 && phrase.getSlop() <= ProximityPlan.MAX_SLOP) {
+            terms.add(new ProximityPlan(searcher, phrase));
+        }
         return createLucenePlan(phrase, terms, scoring);
     }
 
@@ -202,6 +205,13 @@ public final class QueryPlanner {
         List<Plan> required = new ArrayList<>();
         List<Query> optional = new ArrayList<>();
         List<Plan> prohibited = new ArrayList<>();
+        // A word of cross_fields is counted as it is compiled. Terms that are found before that are looked up together.
+        for (BooleanClause clause : query.clauses()) {
+            CrossFieldTerms word = ShardDependentQuery.findCrossFieldTerms(clause.query());
+            for (Term term : word == null ? List.<Term>of() : word.terms()) {
+                searcher.findTerm(term);
+            }
+        }
         for (BooleanClause clause : query.clauses()) {
             switch (clause.occur()) {
                 case MUST -> required.add(compileQuery(clause.query(), scoring));

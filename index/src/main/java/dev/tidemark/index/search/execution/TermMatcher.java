@@ -64,32 +64,36 @@ final class TermMatcher extends Matcher {
 
     private int readCompetitiveMatches(TermWeight scoring, int fromIndex, int toIndex, int minDocId, int[] docIds)
             throws IOException {
-        int[] values = workspace.ints.acquireElement();
+        int[] impacts = workspace.ints.acquireElement();
+        int[] runDocIds = workspace.ints.acquireElement();
         float[] scores = workspace.floats.acquireElement();
-        int minScoreBits = encodeMinScore(minScore);
         int count = 0;
-        for (int start = fromIndex, end; start < toIndex; start = end) {
-            end = Math.min(toIndex, (start | (MappedPostings.BLOCK_SIZE - 1)) + 1);
-            if (scoring.computeScore(postings.readMaxImpact(start / MappedPostings.BLOCK_SIZE)) >= minScore) {
-                for (int i = 0; i < end - start; i++) {
-                    values[i] = postings.readImpact(start + i);
-                }
-                scoring.computeScores(values, end - start, scores);
-                postings.getDocIds().readDocIds(start, end - start, count == 0 ? minDocId : docIds[count - 1], values);
-                for (int i = 0; i < end - start; i++) {
-                    docIds[count] = values[i];
-                    count += (minScoreBits - 1 - Float.floatToRawIntBits(scores[i])) >>> (Integer.SIZE - 1);
-                }
+        for (int start = skipBlocks(scoring, fromIndex, toIndex, false); start < toIndex; ) {
+            int end = skipBlocks(scoring, start, toIndex, true);
+            postings.getDocIds().readDocIds(start, end - start, count == 0 ? minDocId : docIds[count - 1], runDocIds);
+            System.arraycopy(runDocIds, 0, docIds, count, end - start);
+            for (int index = start; index < end; index++) {
+                impacts[count++] = postings.readImpact(index);
             }
+            start = skipBlocks(scoring, end, toIndex, false);
         }
+        scoring.computeScores(impacts, count, scores);
+        count = IntBatches.selectByScore(docIds, count, scores, minScore, docIds, impacts);
         workspace.floats.releaseElement();
+        workspace.ints.releaseElement();
         workspace.ints.releaseElement();
         return count;
     }
 
-    /** Returns the bits of the lowest float that is at least {@code score}. Such bits compare as their floats do. */
-    private static int encodeMinScore(double score) {
-        return Float.floatToRawIntBits((float) score) + ((float) score < score ? 1 : 0);
+    /** Skips the blocks that are, or are not, {@code competitive}. Returns the index of the next posting, or {@code toIndex}. */
+    private int skipBlocks(TermWeight scoring, int fromIndex, int toIndex, boolean competitive) throws IOException {
+        int index = fromIndex;
+        while (index < toIndex
+                && (scoring.computeScore(postings.readMaxImpact(index / MappedPostings.BLOCK_SIZE)) >= minScore)
+                        == competitive) {
+            index = (index | (MappedPostings.BLOCK_SIZE - 1)) + 1;
+        }
+        return Math.min(index, toIndex);
     }
 
     @Override
@@ -150,7 +154,7 @@ final class TermMatcher extends Matcher {
     }
 
     /** Writes the index in the batch and the index in the list of each document that has the term; returns their number. */
-    private int findPostings(int[] docIds, int count, int[] batchIndexes, int[] postingIndexes) throws IOException {
+    int findPostings(int[] docIds, int count, int[] batchIndexes, int[] postingIndexes) throws IOException {
         if (count >= MIN_LOCATED_COUNT) {
             int fromIndex = findIndex(docIds[0]);
             int postingCount = findIndex(docIds[count - 1] + 1) - fromIndex;
