@@ -65,19 +65,19 @@ final class AccessPaths implements DerivedIndex<PathHandle> {
     // Guarded by this.
     private final Deque<EarlierTick> earlierTicks = new ArrayDeque<>();
     private final Deque<Retirement> retirements = new ArrayDeque<>();
-    
+
     private @Nullable PathSet paths;
     private @Nullable Subscription subscription;
 
-/** Returns null once the state's files are known to be closed. */
-private Supplier<@Nullable SegmentState> newestState;
+    /** Returns null once the state's files are known to be closed. */
+    private Supplier<@Nullable SegmentState> newestState;
 
     AccessPaths(Resources resources, PathUsage usage, SegmentState state) {
         this.resources = resources;
         this.usage = usage;
         rowCount = state.getContent().getMaxDoc();
         // A frozen state gets no tick. Its live bits and updates must be collected with its snapshot.
-newestState = new WeakReference<>(state)::get;
+        newestState = new WeakReference<>(state)::get;
         newestHandle = new PathHandle(this, 0, null);
     }
 
@@ -116,7 +116,8 @@ newestState = new WeakReference<>(state)::get;
 
     private synchronized PathHandle applyValues(SegmentState state, ValueChanges values) {
         newestState = () -> state;
-        if (values.changeCount() == 0 || isClosed()) { return newestHandle;
+        if (values.changeCount() == 0 || isClosed()) {
+            return newestHandle;
         }
         RowChanges rowChanges = paths == null ? null : paths.applyChanges(values);
         if (subscription != null) {
@@ -128,11 +129,11 @@ newestState = new WeakReference<>(state)::get;
                         * values.changeCount()
                         * (1 + paths.copies().size());
         return startTick(undoBytes);
-}
+    }
 
-private PathHandle startTick(long undoBytes) {
-PathHandle previous = newestHandle;
-earlierTicks.add(new EarlierTick(
+    private PathHandle startTick(long undoBytes) {
+        PathHandle previous = newestHandle;
+        earlierTicks.add(new EarlierTick(
                 previous.getTickNumber(), resources.undoPosition.getAndAdd(undoBytes), new WeakReference<>(previous)));
         newestHandle = new PathHandle(this, previous.getTickNumber() + 1, paths == null ? null : paths.createVersion());
         expireTicks(newestHandle.getTickNumber() - MAX_TICK_DISTANCE);
@@ -172,24 +173,26 @@ earlierTicks.add(new EarlierTick(
         return paths == null ? null : paths.createInventory(Objects.requireNonNull(newestHandle.peekVersion()));
     }
 
-    synchronized boolean hasState() { return newestState.get() != null; }
+    synchronized boolean hasState() {
+        return newestState.get() != null;
+    }
 
-/**
- * Suspends builds until the next tick, if {@code closedState} is the newest. A merge may have replaced the segment, so all
- * existing ticks expire, which lets a point in time get its own paths.
- */
-synchronized void forgetState(SegmentState closedState) {
-if (closedState.equals(newestState.get()) && !isClosed()) {
-newestState = () -> null;
-startTick(0);
-publishPaths(List.of());
-}
-}
+    /**
+     * Suspends builds until the next tick, if {@code closedState} is the newest. A merge may have replaced the segment, so all
+     * existing ticks expire, which lets a point in time get its own paths.
+     */
+    synchronized void forgetState(SegmentState closedState) {
+        if (closedState.equals(newestState.get()) && !isClosed()) {
+            newestState = () -> null;
+            startTick(0);
+            publishPaths(List.of());
+        }
+    }
 
-/** Starts to queue the ticks for a build, until {@link #cancelSubscription}. The caller holds a lease while it reads the version. Returns null without a state. */
-synchronized @Nullable Subscription subscribeTicks() {
-SegmentState state = newestState.get();
-subscription = state == null ? null : new Subscription(state, newestHandle.peekVersion());
+    /** Starts to queue the ticks for a build, until {@link #cancelSubscription}. The caller holds a lease while it reads the version. Returns null without a state. */
+    synchronized @Nullable Subscription subscribeTicks() {
+        SegmentState state = newestState.get();
+        subscription = state == null ? null : new Subscription(state, newestHandle.peekVersion());
         return subscription;
     }
 

@@ -24,8 +24,8 @@ final class BuildRunner {
     /** Bounds one call of {@link #runBuilds}, while updates or credits keep making further builds due. */
     private static final int MAX_BUILDS_PER_RUN = 32;
 
-/** A replacement delays the next one by this multiple of its duration, whatever the values and the traffic are. */
-private static final int REPLACEMENT_PAUSE_RATIO = 8;
+    /** A replacement delays the next one by this multiple of its duration, whatever the values and the traffic are. */
+    private static final int REPLACEMENT_PAUSE_RATIO = 8;
 
     private final AccessPaths paths;
     private final AccessPaths.Resources resources;
@@ -35,7 +35,7 @@ private static final int REPLACEMENT_PAUSE_RATIO = 8;
     private final Set<String> unpackableFieldNames = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean claimed = new AtomicBoolean();
     private volatile long nextBuildNanos;
-private volatile long nextReplacementNanos;
+    private volatile long nextReplacementNanos;
 
     /** It increments {@code buildCount} for each adopted build. */
     BuildRunner(
@@ -50,7 +50,7 @@ private volatile long nextReplacementNanos;
         this.buildCount = buildCount;
         this.onFailure = onFailure;
         nextBuildNanos = resources.nanoClock().getAsLong();
-nextReplacementNanos = nextBuildNanos;
+        nextReplacementNanos = nextBuildNanos;
     }
 
     AccessPaths getPaths() {
@@ -62,10 +62,14 @@ nextReplacementNanos = nextBuildNanos;
     }
 
     List<PathBuild> listBuilds() {
-long nowNanos = resources.nanoClock().getAsLong();
-if (paths.isClosed() || !paths.hasState() || nowNanos - nextBuildNanos < 0) { return List.of(); }
-return createSelector().listBuilds(paths.createInventory(), unpackableFieldNames).stream()
-.filter(build -> !(build.target() instanceof PathBuild.Replacement) || nowNanos - nextReplacementNanos >= 0).toList();
+        long nowNanos = resources.nanoClock().getAsLong();
+        if (paths.isClosed() || !paths.hasState() || nowNanos - nextBuildNanos < 0) {
+            return List.of();
+        }
+        return createSelector().listBuilds(paths.createInventory(), unpackableFieldNames).stream()
+                .filter(build ->
+                        !(build.target() instanceof PathBuild.Replacement) || nowNanos - nextReplacementNanos >= 0)
+                .toList();
     }
 
     void delayBuilds() {
@@ -112,23 +116,31 @@ return createSelector().listBuilds(paths.createInventory(), unpackableFieldNames
         return false;
     }
 
-private boolean runBuild(PathBuild.Target target, MemoryBudget.Reservation memory) throws IOException {
-try (CopyLeases.Lease _ = target instanceof PathBuild.Copy ? resources.budget().openLease() : null) {
-AccessPaths.Subscription source = paths.subscribeTicks();
-return source != null && switch (target) {
-case PathBuild.Copy(RowCopy.Definition definition) -> buildCopy(source, definition, memory);
-case PathBuild.Fields(List<String> fieldNames) -> buildFields(source, fieldNames, memory);
-case PathBuild.Replacement replacement -> buildReplacement(source, replacement, memory);
-};
-} finally { paths.cancelSubscription(); }
-}
+    private boolean runBuild(PathBuild.Target target, MemoryBudget.Reservation memory) throws IOException {
+        try (CopyLeases.Lease _ =
+                target instanceof PathBuild.Copy ? resources.budget().openLease() : null) {
+            AccessPaths.Subscription source = paths.subscribeTicks();
+            return source != null
+                    && switch (target) {
+                        case PathBuild.Copy(RowCopy.Definition definition) -> buildCopy(source, definition, memory);
+                        case PathBuild.Fields(List<String> fieldNames) -> buildFields(source, fieldNames, memory);
+                        case PathBuild.Replacement replacement -> buildReplacement(source, replacement, memory);
+                    };
+        } finally {
+            paths.cancelSubscription();
+        }
+    }
 
     /** Only this class creates tables, so one that exists is the one that {@code definition} describes. */
-private boolean buildCopy(AccessPaths.Subscription source, RowCopy.Definition definition, MemoryBudget.Reservation memory) {
-return source.version != null && paths.adoptCopy(source, definition.buildCopy(source.version.getRows(), memory.createAllocation()));
-}
+    private boolean buildCopy(
+            AccessPaths.Subscription source, RowCopy.Definition definition, MemoryBudget.Reservation memory) {
+        return source.version != null
+                && paths.adoptCopy(source, definition.buildCopy(source.version.getRows(), memory.createAllocation()));
+    }
 
-private boolean buildFields(AccessPaths.Subscription source, List<String> fieldNames, MemoryBudget.Reservation memory) throws IOException {
+    private boolean buildFields(
+            AccessPaths.Subscription source, List<String> fieldNames, MemoryBudget.Reservation memory)
+            throws IOException {
         boolean isFirstTable = source.version == null;
         FieldTable table = buildTable(source.state, fieldNames, isFirstTable, memory);
         return table != null
@@ -138,13 +150,17 @@ private boolean buildFields(AccessPaths.Subscription source, List<String> fieldN
     }
 
     /** A copy that finds no memory follows when the replaced paths have been freed. */
-private boolean buildReplacement(AccessPaths.Subscription source, PathBuild.Replacement replacement, MemoryBudget.Reservation memory) throws IOException {
-long startNanos = resources.nanoClock().getAsLong();
-FieldTable table = buildTable(source.state, replacement.fieldNames(), true, memory);
-if (table == null) {
-if (unpackableFieldNames.containsAll(replacement.fieldNames())) { paths.removePaths(); }
-return false;
-}
+    private boolean buildReplacement(
+            AccessPaths.Subscription source, PathBuild.Replacement replacement, MemoryBudget.Reservation memory)
+            throws IOException {
+        long startNanos = resources.nanoClock().getAsLong();
+        FieldTable table = buildTable(source.state, replacement.fieldNames(), true, memory);
+        if (table == null) {
+            if (unpackableFieldNames.containsAll(replacement.fieldNames())) {
+                paths.removePaths();
+            }
+            return false;
+        }
         PathSet newPaths = new PathSet(table, new HashMap<>());
         PathSet.Inventory inventory = newPaths.createInventory(newPaths.createVersion());
         boolean canSort = memory.tryAddBytes(RowCopy.Definition.computeTemporaryBytes(paths.getRowCount()));
@@ -155,8 +171,8 @@ return false;
             }
         }
         long endNanos = resources.nanoClock().getAsLong();
-nextReplacementNanos = endNanos + REPLACEMENT_PAUSE_RATIO * (endNanos - startNanos);
-return paths.adoptPaths(source, newPaths);
+        nextReplacementNanos = endNanos + REPLACEMENT_PAUSE_RATIO * (endNanos - startNanos);
+        return paths.adoptPaths(source, newPaths);
     }
 
     /** Returns null if the files of {@code state} are closed, or if none of the fields can be packed. */
@@ -165,6 +181,7 @@ return paths.adoptPaths(source, newPaths);
             throws IOException {
         try (Closeable files = state.tryAcquireFiles()) {
             if (files == null) {
+                paths.forgetState(state);
                 return null;
             }
             List<FieldSummary> summaries = new ArrayList<>();

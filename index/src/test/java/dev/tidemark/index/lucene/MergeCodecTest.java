@@ -1,11 +1,11 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.index.segment.SegmentContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.memory.RandomDocuments;
 import dev.tidemark.index.search.cache.FieldLengthFile;
+import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
@@ -143,7 +143,8 @@ class MergeCodecTest {
                     expected[postings.docID()] += postings.freq();
                 }
             }
-            PackedInts.Reader stored = FieldLengthFile.readFields(new SegmentContent(segment).findSegmentInfo()).get("text");
+            PackedInts.Reader stored = FieldLengthFile.readFields(new SegmentContent(segment).findSegmentInfo())
+                    .get("text");
             assertThat(IntStream.range(0, expected.length)
                             .mapToLong(stored::get)
                             .toArray())

@@ -1,9 +1,5 @@
 package dev.tidemark.index.paths;
 
-import java.lang.ref.WeakReference;
-import dev.tidemark.index.segment.SegmentState;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.tidemark.index.segment.SegmentContent;
 import static dev.tidemark.index.paths.PathAssertions.assertColumn;
 import static dev.tidemark.index.paths.PathAssertions.assertVersion;
 import static dev.tidemark.index.paths.UpdatedSegment.ROW_COUNT;
@@ -14,10 +10,13 @@ import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.index.paths.AccessPathManager.PathCredit;
 import dev.tidemark.index.paths.PathKey.Kind;
 import dev.tidemark.index.paths.UpdatedSegment.Tick;
+import dev.tidemark.index.segment.SegmentContent;
+import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.mapping.StoredDocuments;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -223,38 +222,46 @@ class AccessPathsTest {
     }
 
     @Test
-void buildsPathsForAPointInTimeAfterItsSegmentIsReplaced() throws IOException {
-UpdatedSegment segment = openSegment(1, 1);
-Tick pinned = segment.getTick();
-segment.publishClosedState();
-for (int second = 0; second < 5; second++) { useColumn(pinned, "price"); }
-assertThat(findVersion(pinned)).isNotNull();
-assertColumn(findVersion(pinned).findColumn("price"), pinned, "price");
-}
+    void buildsPathsForAPointInTimeAfterItsSegmentIsReplaced() throws IOException {
+        UpdatedSegment segment = openSegment(1, 1);
+        Tick pinned = segment.getTick();
+        segment.publishClosedState();
+        for (int second = 0; second < 5; second++) {
+            useColumn(pinned, "price");
+        }
+        assertThat(findVersion(pinned)).isNotNull();
+        assertColumn(findVersion(pinned).findColumn("price"), pinned, "price");
+    }
 
-@Test
-void retainsNoFrozenState() throws IOException {
-SegmentContent content = openSegment(1, 1).getTick().state().getContent();
-AtomicReference<SegmentState> state = new AtomicReference<>(SegmentState.createInitial(content, null, ROW_COUNT, null));
-WeakReference<SegmentState> reference = new WeakReference<>(state.get());
-manager.getHandle(1, state.getAndSet(null), failures::add);
-System.gc();
-assertThat(reference.get()).isNull();
-}
+    @Test
+    void retainsNoFrozenState() throws IOException {
+        WeakReference<SegmentState> reference =
+                freezeNewState(openSegment(1, 1).getTick().state().getContent());
+        System.gc();
+        assertThat(reference.get()).isNull();
+    }
 
-@Test
-void removesATableWhoseOnlyFieldOutgrowsALong() throws IOException {
-UpdatedSegment segment = openSegment(1, 1);
-useColumn(segment.getTick(), "views");
-for (int docId = 0; docId < 2000; docId++) { segment.updateValue(docId, "views", docId % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE); }
-Tick tick = segment.publishTick();
-assertVersion(findVersion(tick), tick);
-advanceSeconds(1);
-assertThat(findVersion(tick)).isNull();
-}
+    private WeakReference<SegmentState> freezeNewState(SegmentContent content) {
+        SegmentState state = SegmentState.createInitial(content, null, ROW_COUNT, null);
+        manager.getHandle(1, state, failures::add);
+        return new WeakReference<>(state);
+    }
 
-@Test
-void freesMemoryOnlyAfterTheSearchesThatFoundIt() throws IOException {
+    @Test
+    void removesATableWhoseOnlyFieldOutgrowsALong() throws IOException {
+        UpdatedSegment segment = openSegment(1, 1);
+        useColumn(segment.getTick(), "views");
+        for (int docId = 0; docId < 2000; docId++) {
+            segment.updateValue(docId, "views", docId % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
+        }
+        Tick tick = segment.publishTick();
+        assertVersion(findVersion(tick), tick);
+        advanceSeconds(1);
+        assertThat(findVersion(tick)).isNull();
+    }
+
+    @Test
+    void freesMemoryOnlyAfterTheSearchesThatFoundIt() throws IOException {
         UpdatedSegment segment = openSegment(1, 1);
         forceAllPaths(1);
         CopyLeases.Lease earlierLease = manager.openLease();

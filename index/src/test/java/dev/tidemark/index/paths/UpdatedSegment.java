@@ -161,13 +161,13 @@ final class UpdatedSegment implements Closeable {
     }
 
     /** Publishes a state of another reader, and closes that reader, as a merge does with the segment that it replaces. */
-void publishClosedState() throws IOException {
-try (DirectoryReader other = DirectoryReader.open(reader.directory())) {
-applyChanges(SegmentState.resolveState(other.leaves().getFirst().reader()), TickChanges.EMPTY);
-}
-}
+    void publishClosedState() throws IOException {
+        try (DirectoryReader other = DirectoryReader.open(reader.directory())) {
+            applyChanges(SegmentState.resolveState(other.leaves().getFirst().reader()), TickChanges.EMPTY);
+        }
+    }
 
-private Tick applyChanges(SegmentState state, TickChanges changes) throws IOException {
+    private Tick applyChanges(SegmentState state, TickChanges changes) throws IOException {
         state.putVersion(key, paths.applyChanges(state, changes));
         Map<String, Long[]> copiedValues = new HashMap<>();
         values.forEach((fieldName, fieldValues) -> copiedValues.put(fieldName, fieldValues.clone()));
