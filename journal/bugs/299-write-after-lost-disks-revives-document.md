@@ -21,4 +21,5 @@ gives each loss one hold, so `resume-writes` is final.
   a late delete. With `allow_recreate`, the same holds if the delete's external version is the higher one. Lost updates, such as one to `sold`, remain ambiguous.
 - After the link has healed, home reports the mismatch, and still accepts writes to the lost documents. A hold could begin then, once for each loss, if the region's read point is in the lost history. One stale relay cannot publish such a point, but an old disk can hold one, so `knownLossSeqNo` must still apply.
 
-Neither is built.
+The first is built for indexes without `allow_recreate`, and `BackupIT` tests it. The comparison of versions is not: exported versions need not be external ones, and then a lost delete after many updates would remove a real relisting.
+The second is not built. By then home has accepted writes for the whole cut, so a hold would stop every writer and restore no order.

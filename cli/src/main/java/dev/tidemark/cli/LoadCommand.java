@@ -240,6 +240,7 @@ final class LoadCommand implements Callable<Integer> {
                 versioning,
                 acceptsPriority(target, display) ? priority.name().toLowerCase(Locale.ROOT) : null,
                 export == null ? null : export.getSharedSeqNo(),
+                export != null && export.areDeletesFinal(),
                 rejectionPrinter);
         long startNanos = System.nanoTime();
         try {

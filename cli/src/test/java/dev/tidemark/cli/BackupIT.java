@@ -124,6 +124,9 @@ class BackupIT {
         List.of("recreated", "previous", "next", "versioned").forEach(index -> exportIndex(0, backup, index));
         assertThat(exportIndex(0, backup, "lost")).contains("exported 0 documents and 0 deletes");
         cluster.execute(HOME, "PUT", "/exported/_doc/rewritten", "{\"state\":\"newer\"}");
+        for (int viewCount = 1; viewCount <= 2; viewCount++) {
+            cluster.execute(HOME, "POST", "/exported/_update/deleted", "{\"doc\": {\"views\": " + viewCount + "}}");
+        }
 
         processes.cutRegion(REMOTE);
         waitFor("the re-seed").until(() -> send(HOME, "POST", "/_reseed", "").status() == 202);

@@ -40,7 +40,7 @@ public final class ExportTarget {
     private final List<String> conflicts = new ArrayList<>();
 
     private List<ServedIndex> homeIndexes;
-    private Map<Long, ChangePositions> homeChangesByIndexId = Map.of();
+    private Map<Long, ChangePositions> homeChangesByIndexId;
     private boolean createdIndex;
 
     /**
@@ -68,6 +68,7 @@ public final class ExportTarget {
         }
         RegionHistory region = fetchCurrentHistory();
         homeIndexes = region.indexes();
+        homeChangesByIndexId = region.changesByIndexId();
         sharedSeqNo = new History(header.epochs()).findCommonSeqNo(header.watermark(), new History(region.epochs()));
         if (sharedSeqNo < header.afterSeqNo() && !hasWholeIndex()) {
             throw new IOException("the file has the changes after seq_no " + header.afterSeqNo()
@@ -139,6 +140,25 @@ public final class ExportTarget {
     /** Returns the last position that home shares with the export. Any later write at home is newer than every row. */
     public long getSharedSeqNo() {
         return sharedSeqNo;
+    }
+
+    /**
+     * Returns whether neither history lets a deleted id start again. A later write at home is then no relisting: it would have failed, had
+     * home not lost the delete.
+     */
+    public boolean areDeletesFinal() {
+        return forbidsRecreation(exported)
+                && findHomeIndex()
+                        .filter(index -> index.id() == exported.id() && forbidsRecreation(index))
+                        .filter(index -> homeChangesByIndexId
+                                        .getOrDefault(index.id(), ChangePositions.NONE)
+                                        .getSettingSeqNo("allow_recreate")
+                                <= sharedSeqNo)
+                        .isPresent();
+    }
+
+    private static boolean forbidsRecreation(ServedIndex index) {
+        return index.settings().path("allow_recreate").asString("false").equals("false");
     }
 
     public String getIndexName() {

@@ -60,7 +60,11 @@ public final class DocumentUpload {
             String id,
             @Nullable Long version,
             @Nullable String externalVersion,
-            byte[] source) {}
+            byte[] source) {
+        Item toUnversionedDelete() {
+            return new Item(lineNumber, id, null, null, new byte[0]);
+        }
+    }
 
     private static final class Lane {
         /** An empty bulk ends the lane. */
@@ -92,6 +96,7 @@ public final class DocumentUpload {
     private final String bulkPath;
     private final Versioning versioning;
     private final @Nullable Long maxReplacedSeqNo;
+    private final boolean deletesAreFinal;
     /** The highest position in a response so far. Every write that is saved from now on has a higher one. */
     private final AtomicLong knownSeqNo = new AtomicLong();
 
@@ -105,7 +110,7 @@ public final class DocumentUpload {
 
     /**
      * {@code rejectionConsumer} is called from several threads. With a {@code maxReplacedSeqNo}, a row is rejected if its
-     * document was written after that position. Without a {@code priority}, the gateway chooses it.
+     * document was written after that position, unless it is a delete and {@code deletesAreFinal}. Without a {@code priority}, the gateway chooses it.
      */
     public DocumentUpload(
             BulkWriter writer,
@@ -113,7 +118,9 @@ public final class DocumentUpload {
             Versioning versioning,
             @Nullable String priority,
             @Nullable Long maxReplacedSeqNo,
+            boolean deletesAreFinal,
             Consumer<Row.Rejected> rejectionConsumer) {
+        this.deletesAreFinal = deletesAreFinal;
         this.maxReplacedSeqNo = maxReplacedSeqNo;
         this.writer = writer;
         this.versioning = versioning;
@@ -172,6 +179,8 @@ public final class DocumentUpload {
                 if (maxReplacedSeqNo == null && result.status() == 409 && laterWrite.find()) {
                     knownSeqNo.accumulateAndGet(Long.parseLong(laterWrite.group(1)), Math::max);
                     conflicts.add(item);
+                } else if (result.status() == 409 && isFinalDelete(item) && item.version() != null) {
+                    conflicts.add(item.toUnversionedDelete());
                 } else {
                     knownSeqNo.accumulateAndGet(result.seqNo(), Math::max);
                     countResult(item, result, maybeRepeated);
@@ -185,12 +194,16 @@ public final class DocumentUpload {
                         + " attempts")));
     }
 
+    private boolean isFinalDelete(Item item) {
+        return deletesAreFinal && item.source().length == 0;
+    }
+
     private RestRequest encodeBulk(List<Item> items) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
         long maxSeqNo = maxReplacedSeqNo == null ? knownSeqNo.get() : maxReplacedSeqNo;
         for (Item item : items) {
             ObjectNode action = Json.MAPPER.createObjectNode().put("_id", item.id());
-            action.put("if_max_seq_no", maxSeqNo);
+            action.put("if_max_seq_no", isFinalDelete(item) && item.version() == null ? Long.MAX_VALUE : maxSeqNo);
             if (maxReplacedSeqNo != null) {
                 // Home has confirmed this row before, perhaps under a setting that has changed since.
                 action.put("allow_recreate", true);
