@@ -10,7 +10,6 @@ import java.util.List;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * Encodes a list of records, in any order, as one format byte followed by the plain or compressed records. A record's
@@ -60,7 +59,7 @@ public final class RecordCodec {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return output.bytes.get();
+        return output.getBytes();
     }
 
     public static List<LogRecord> decodeRecords(byte[] encoded) {
@@ -162,24 +161,5 @@ public final class RecordCodec {
         byte[] bytes = new byte[input.readVInt()];
         input.readBytes(bytes, 0, bytes.length);
         return bytes;
-    }
-
-    /** Unlike Lucene's own growing output, it keeps the bytes in one array. */
-    private static final class GrowingOutput extends DataOutput {
-        final BytesRefBuilder bytes = new BytesRefBuilder();
-
-        GrowingOutput(int capacity) {
-            bytes.growNoCopy(capacity);
-        }
-
-        @Override
-        public void writeByte(byte value) {
-            bytes.append(value);
-        }
-
-        @Override
-        public void writeBytes(byte[] source, int offset, int length) {
-            bytes.append(source, offset, length);
-        }
     }
 }

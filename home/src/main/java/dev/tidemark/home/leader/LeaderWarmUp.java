@@ -107,6 +107,7 @@ public final class LeaderWarmUp {
         for (int i = 0; i < DOCUMENT_COUNT; i++) {
             operations.add(createOperation(WriteOperation.Type.INDEX, i, SOURCE));
             operations.add(createOperation(WriteOperation.Type.UPDATE, i, "{\"doc\": {\"number\": 2}}"));
+            operations.add(createOperation(WriteOperation.Type.UPDATE, i, "{\"script\": \"ctx._source.number += 1\"}"));
             operations.add(createOperation(WriteOperation.Type.DELETE, i, ""));
         }
         return new WriteRequest(operations);

@@ -2,6 +2,7 @@ package dev.tidemark.home.leader;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.record.AttributeValue;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.runtime.ThreadEventLoop;
@@ -15,6 +16,7 @@ import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
 import dev.tidemark.protocol.home.WriteResult;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +24,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Repeats a follower's first writes on a private leader, which reads the store and changes nothing, so that the write
@@ -101,8 +102,7 @@ public final class ShadowLeader implements AutoCloseable {
         List<WriteOperation> operations = new ArrayList<>();
         for (LogRecord record : entry.batch().decodeRecords()) {
             if (record instanceof DocumentRecord document) {
-                boolean partial = entry.deltasBySeqNo().containsKey(record.seqNo());
-                operations.add(createOperation(document, partial, applied.catalog()));
+                operations.add(createOperation(document, applied.catalog()));
             }
         }
         List<CompletableFuture<WriteResponse>> responses = new ArrayList<>();
@@ -122,33 +122,32 @@ public final class ShadowLeader implements AutoCloseable {
     }
 
     /** Returns a write like the one that emitted {@code record}. */
-    private static WriteOperation createOperation(DocumentRecord record, boolean partial, Catalog catalog) {
+    private static WriteOperation createOperation(DocumentRecord record, Catalog catalog) {
         String indexName = catalog.findIndex(record.indexId()).orElseThrow().name();
-        if (!(record instanceof DocumentRecord.Put put)) {
-            return new WriteOperation(WriteOperation.Type.DELETE, indexName, record.id(), new byte[0], null);
-        }
-        byte[] update = partial ? createUpdateBody(put.source()) : null;
-        return update != null
-                ? new WriteOperation(WriteOperation.Type.UPDATE, indexName, put.id(), update, null)
-                : new WriteOperation(WriteOperation.Type.INDEX, indexName, put.id(), put.source(), null);
+        return switch (record) {
+            case DocumentRecord.Put put ->
+                new WriteOperation(WriteOperation.Type.INDEX, indexName, put.id(), put.source(), null);
+            case DocumentRecord.Update update ->
+                new WriteOperation(WriteOperation.Type.UPDATE, indexName, update.id(), createUpdateBody(update), null);
+            case DocumentRecord.Delete _ ->
+                new WriteOperation(WriteOperation.Type.DELETE, indexName, record.id(), new byte[0], null);
+        };
     }
 
-    /** Returns an update that changes the first top-level number of {@code source}, or null if it has none. */
-    private static byte @Nullable [] createUpdateBody(byte[] source) {
-        try (JsonParser parser = Json.MAPPER.createParser(source)) {
-            parser.nextToken();
-            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-                JsonToken token = parser.nextToken();
-                if (token.isNumeric()) {
-                    Number value = token == JsonToken.VALUE_NUMBER_INT
-                            ? (Number) (parser.getNumberValue().longValue() ^ 1)
-                            : (Number) (Math.floor(parser.getDoubleValue()) + 0.25);
-                    return Json.MAPPER.writeValueAsBytes(Map.of("doc", Map.of(name, value)));
-                }
-                parser.skipChildren();
+    /** The record does not tell whether a partial document or a script emitted it, so both forms alternate. */
+    private static byte[] createUpdateBody(DocumentRecord.Update update) {
+        Map<String, JsonNode> fields = new LinkedHashMap<>();
+        for (AttributeValue value : update.patch().values()) {
+            JsonNode literal = Json.MAPPER.readTree(value.literal());
+            if (literal.isNumber() && update.seqNo() % 2 == 0) {
+                String source = "ctx._source." + value.fieldName() + " += params.count";
+                return Json.MAPPER.writeValueAsBytes(
+                        Map.of("script", Map.of("source", source, "params", Map.of("count", 1))));
             }
-            return null;
+            fields.put(value.fieldName(), literal);
         }
+        // The store may already have these values.
+        return Json.MAPPER.writeValueAsBytes(Map.of("doc", fields, "detect_noop", false));
     }
 
     /** Reports every answered write as stored, which lets the sequencer forget it. */

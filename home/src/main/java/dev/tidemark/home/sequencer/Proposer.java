@@ -16,7 +16,6 @@ import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.store.AppliedState;
-import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.LeaderTimestamp;
 import dev.tidemark.protocol.home.WriteResult;
@@ -67,7 +66,6 @@ public final class Proposer {
     private static final class Proposal {
         final long firstSeqNo;
         final List<LogRecord> records = new ArrayList<>();
-        final Map<Long, SourceDelta> deltasBySeqNo = new LinkedHashMap<>();
         final Map<UUID, WriteReceipt.Builder> receiptsByRequest = new LinkedHashMap<>();
         final CompletableFuture<@Nullable Void> committed = new CompletableFuture<>();
         int recordBytes;
@@ -202,12 +200,9 @@ public final class Proposer {
     }
 
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
-    public void proposeDocument(DocumentRecord record, @Nullable SourceDelta delta, int recordBytes, double cost) {
+    public void proposeDocument(DocumentRecord record, int recordBytes, double cost) {
         addRecord(record);
 
-        if (delta != null) {
-            open.deltasBySeqNo.put(record.seqNo(), delta);
-        }
         open.recordBytes += recordBytes;
         open.cost += cost;
         if (open.recordBytes >= FULL_BATCH_BYTES) {
@@ -395,8 +390,7 @@ public final class Proposer {
         List<WriteReceipt> receipts = proposal.receiptsByRequest.values().stream()
                 .map(WriteReceipt.Builder::buildReceipt)
                 .toList();
-        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch, proposal.deltasBySeqNo, receipts)
-                .encodeEntry();
+        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch, Map.of(), receipts).encodeEntry();
     }
 
     private void appendWhenInOrder(Proposal encoded, byte[] payload) {

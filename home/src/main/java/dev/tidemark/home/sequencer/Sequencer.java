@@ -312,7 +312,7 @@ public final class Sequencer {
                         change.key().indexId(), item.getOperation().restoresLostWrite());
                 DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
                 DocumentState state = change.createState(record.seqNo());
-                int recordBytes = record.id().length() + state.getSourceLength();
+                int recordBytes = record.id().length() + record.computeBodyBytes();
                 if (recordBytes + item.request().computeReceiptBytes(item.index()) > Proposer.MAX_RECORD_BYTES) {
                     completeItem(item, OVERSIZED_RESULT);
                     return;
@@ -324,9 +324,11 @@ public final class Sequencer {
                 recentWrites.addState(change.key(), state);
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
-                proposer.proposeDocument(record, change.delta(), recordBytes, cost);
+                proposer.proposeDocument(record, recordBytes, cost);
+                // An attribute update has a small record, but resolving it copies the source.
                 getQueue(item.request())
-                        .updateExpectedRecordBytes(item, change.cost().weightedBytes());
+                        .updateExpectedRecordBytes(
+                                item, Math.max(change.cost().weightedBytes(), state.getSourceLength()));
                 completeItem(item, result);
             }
         }

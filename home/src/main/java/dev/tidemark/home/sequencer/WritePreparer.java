@@ -123,10 +123,11 @@ final class WritePreparer {
     private PreparedWrite prepareWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {
         try {
             ParsedWrite write = ParsedWrite.parseWrite(operation, schema, checks);
+            boolean needsSource = ParsedWrite.needsSource(operation);
             DocumentState recent = recentWrites.findState(write.getKey());
-            DocumentState base = recent != null ? recent : store.readDocument(write.getKey(), write.needsSource());
+            DocumentState base = recent != null ? recent : store.readDocument(write.getKey(), needsSource);
             return new PreparedWrite(
-                    write, base.seqNo(), write.resolveWrite(base), write.needsSource() ? base.getSourceLength() : 0);
+                    write, base.seqNo(), write.resolveWrite(base), needsSource ? base.getSourceLength() : 0);
         } catch (SourceChecks.DeferredException _) {
             return DEFERRED_WRITE;
         } catch (ApiException e) {
@@ -139,7 +140,7 @@ final class WritePreparer {
         try {
             DocumentKey key = new DocumentKey(schema.getIndexId(operation.indexName()), operation.id());
             if (recentWrites.findState(key) == null) {
-                store.prefetchDocument(key, operation.type() == WriteOperation.Type.UPDATE);
+                store.prefetchDocument(key, ParsedWrite.needsSource(operation));
             }
         } catch (ApiException _) {
             // The index does not exist, which parsing reports in the operation's result.

@@ -154,7 +154,7 @@ final class Database implements AutoCloseable {
     /** Returns null if the source is needed and is not the one that {@code row} rests on. */
     private @Nullable DocumentState completeState(DocumentKey key, byte[] keyBytes, MetadataRow row, boolean withSource)
             throws RocksDBException {
-        if (!withSource || row.kind() != DocumentState.Kind.LIVE) {
+        if (!withSource || !row.isLive()) {
             return row.toState(null);
         }
         byte[] base = sourceCache.findValue(row.getSourceSeqNo());

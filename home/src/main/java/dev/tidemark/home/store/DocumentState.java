@@ -2,13 +2,15 @@ package dev.tidemark.home.store;
 
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The latest state of one document id.
  *
  * @param source null unless the document is live and its source was read
- * @param delta null unless the store keeps the source as a delta
+ * @param attributes null unless the document is live. Also null if the store keeps it as a {@link SourceDelta}, since a row cannot have a
+ *     patch too.
  */
 public record DocumentState(
         Kind kind,
@@ -16,7 +18,7 @@ public record DocumentState(
         long version,
         ExternalVersion externalVersion,
         byte @Nullable [] source,
-        @Nullable SourceDelta delta) {
+        @Nullable AttributeState attributes) {
     public static final DocumentState ABSENT = new DocumentState(Kind.ABSENT, 0, 0, ExternalVersion.NONE, null, null);
 
     /** Whether the id has never been written, holds a document, or holds a tombstone. */
@@ -26,11 +28,28 @@ public record DocumentState(
         DELETED
     }
 
-    public static DocumentState ofRecord(DocumentRecord record) {
-        return record instanceof DocumentRecord.Put put
-                ? new DocumentState(Kind.LIVE, put.seqNo(), put.version(), put.externalVersion(), put.source(), null)
-                : new DocumentState(
-                        Kind.DELETED, record.seqNo(), record.version(), record.externalVersion(), null, null);
+    /** Returns the state after {@code record}, the id's next record in the log. An update needs this state's source. */
+    public DocumentState applyRecord(DocumentRecord record) {
+        return switch (record) {
+            case DocumentRecord.Put put ->
+                new DocumentState(
+                        Kind.LIVE,
+                        put.seqNo(),
+                        put.version(),
+                        put.externalVersion(),
+                        put.source(),
+                        AttributeState.ofPut(put.seqNo()));
+            case DocumentRecord.Update update ->
+                new DocumentState(
+                        Kind.LIVE,
+                        update.seqNo(),
+                        update.version(),
+                        update.externalVersion(),
+                        update.patch().applyTo(Objects.requireNonNull(source)),
+                        new AttributeState(update.contentSeqNo(), update.patch()));
+            case DocumentRecord.Delete _ ->
+                new DocumentState(Kind.DELETED, record.seqNo(), record.version(), record.externalVersion(), null, null);
+        };
     }
 
     public int getSourceLength() {

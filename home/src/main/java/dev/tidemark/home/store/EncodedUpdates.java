@@ -44,7 +44,7 @@ record EncodedUpdates(
     /** One document's rows. A null {@code source} deletes that row if {@code replacesSource}, and else keeps it. */
     record Change(byte[] key, byte[] metadata, boolean replacesSource, byte @Nullable [] source) {}
 
-    /** A document's last record, and its last record that is not a delta. */
+    /** A document's last record, and its last record that is neither a delta nor an attribute update. */
     private record LastRecords(
             DocumentRecord last,
             @Nullable SourceDelta delta,
@@ -111,11 +111,12 @@ record EncodedUpdates(
             for (LogRecord record : update.listRecords()) {
                 if (record instanceof DocumentRecord document) {
                     SourceDelta delta = update.deltasBySeqNo().get(document.seqNo());
+                    boolean replacesSource = delta == null && !(document instanceof DocumentRecord.Update);
                     documents.merge(
                             new DocumentKey(document.indexId(), document.id()),
-                            new LastRecords(document, delta, delta == null ? document : null),
+                            new LastRecords(document, delta, replacesSource ? document : null),
                             (earlier, later) ->
-                                    delta == null ? later : new LastRecords(document, delta, earlier.base()));
+                                    replacesSource ? later : new LastRecords(document, delta, earlier.base()));
                 }
             }
         }

@@ -50,7 +50,7 @@ final class RangeScanner implements AutoCloseable {
             previousHash = hash;
             scannedKeyCount++;
             MetadataRow document = MetadataRow.decodeValue(metadata.value());
-            boolean live = document.kind() == DocumentState.Kind.LIVE;
+            boolean live = document.isLive();
             if (document.seqNo() <= request.sinceSeqNo()) {
                 skippedCount += live ? 1 : 0;
                 continue;
@@ -66,6 +66,7 @@ final class RangeScanner implements AutoCloseable {
                         id,
                         document.version(),
                         document.externalVersion(),
+                        document.getContentSeqNo(),
                         source));
             } else {
                 records.add(new DocumentRecord.Delete(

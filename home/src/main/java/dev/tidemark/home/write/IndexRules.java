@@ -5,6 +5,8 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.AttributePatch;
+import dev.tidemark.core.record.AttributeValue;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.mapping.AnalysisBudget;
 import dev.tidemark.mapping.DeletedIdPolicy;
@@ -31,6 +33,7 @@ final class IndexRules {
     private final DeletedIdPolicy deletedIdPolicy;
     private final List<SchemaRule> rules;
     private final MappedPath rootPath;
+    private final AttributeRules attributeRules;
     private final long newestGenerationSeqNo;
     private final long maxDocumentBytes;
     private final int maxNestingDepth;
@@ -46,6 +49,8 @@ final class IndexRules {
                 .distinct()
                 .toList();
         rootPath = MappedPath.createRoot(rules.stream().map(SchemaRule::schema).toList());
+        attributeRules = new AttributeRules(
+                rules.stream().map(rule -> rule.schema().getAttributeFields()).toList());
         newestGenerationSeqNo = index.generations().stream()
                 .mapToLong(Generation::beginSeqNo)
                 .max()
@@ -57,6 +62,10 @@ final class IndexRules {
 
     long getIndexId() {
         return indexId;
+    }
+
+    AttributeRules getAttributeRules() {
+        return attributeRules;
     }
 
     DeletedIdPolicy getDeletedIdPolicy() {
@@ -86,6 +95,18 @@ final class IndexRules {
 
     boolean exceedsMaxLength(byte[] source) {
         return source.length > maxDocumentBytes;
+    }
+
+    /** Returns whether {@link #validateMerged} must check an attribute update of {@code base}, which yields {@code source}. */
+    boolean needsValidation(DocumentState base, AttributePatch patch, byte[] source) {
+        for (AttributeValue value : patch.values()) {
+            for (byte literalByte : value.literal()) {
+                if (literalByte < 0) {
+                    return true; // It may be invalid UTF-8.
+                }
+            }
+        }
+        return base.seqNo() <= newestGenerationSeqNo || exceedsMaxLength(source);
     }
 
     /** As {@link #validateSource} for the result of applying {@code edit} to {@code base}. */

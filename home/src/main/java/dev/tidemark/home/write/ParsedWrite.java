@@ -3,10 +3,10 @@ package dev.tidemark.home.write;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.ExternalVersion;
+import dev.tidemark.home.store.AttributeState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentState.Kind;
-import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.home.write.VersionRules.Accepted;
 import dev.tidemark.mapping.DeletedIdPolicy;
 import dev.tidemark.protocol.home.WriteCondition;
@@ -65,12 +65,9 @@ public final class ParsedWrite {
         return key;
     }
 
-    /** Returns whether {@link #resolveWrite} needs the source of a live document. */
-    public boolean needsSource() {
-        return update != null
-                || (operation.type() == WriteOperation.Type.INDEX
-                        && condition.ifMaxSeqNo() != null
-                        && condition.version() != null);
+    /** Returns whether {@link #resolveWrite} needs the source of a live document. An index operation may be an attribute update. */
+    public static boolean needsSource(WriteOperation operation) {
+        return operation.type() == WriteOperation.Type.UPDATE || operation.type() == WriteOperation.Type.INDEX;
     }
 
     /** Returns what this write does to a document in state {@code current}. A pure function. */
@@ -128,7 +125,15 @@ public final class ParsedWrite {
         }
         checkSeqNo(current);
         Outcome outcome = current.kind() == Kind.LIVE ? Outcome.UPDATED : Outcome.CREATED;
-        return createChange(outcome, versions, operation.body(), null, bodyCost);
+        // Putting the same source is how a client makes every replica index a document again.
+        AttributeState attributes = Arrays.equals(current.source(), operation.body())
+                ? null
+                : findAttributeUpdate(current, operation.body());
+        return createChange(outcome, versions, operation.body(), attributes, bodyCost);
+    }
+
+    private @Nullable AttributeState findAttributeUpdate(DocumentState current, byte[] source) {
+        return schema.supports(ClusterVersion.V0_4) ? index.getAttributeRules().findNextState(current, source) : null;
     }
 
     private Resolution resolveUpdate(UpdateBody body, DocumentState current) {
@@ -153,13 +158,11 @@ public final class ParsedWrite {
         if (body.detectNoop() && !merged.changed()) {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
-        IndexingCost cost = index.validateMerged(key.id(), merged, body.edit(), current, checks);
-        return createChange(
-                Outcome.UPDATED,
-                computeVersions(current),
-                merged.source(),
-                SourceDelta.findDelta(current, merged.source()),
-                cost);
+        AttributeState attributes = findAttributeUpdate(current, merged.source());
+        IndexingCost cost = attributes == null || index.needsValidation(current, attributes.patch(), merged.source())
+                ? index.validateMerged(key.id(), merged, body.edit(), current, checks)
+                : IndexingCost.ZERO;
+        return createChange(Outcome.UPDATED, computeVersions(current), merged.source(), attributes, cost);
     }
 
     private boolean isDelete() {
@@ -182,13 +185,20 @@ public final class ParsedWrite {
             Outcome outcome,
             Accepted versions,
             byte @Nullable [] source,
-            @Nullable SourceDelta delta,
-            IndexingCost cost) {
+            @Nullable AttributeState attributes,
+            IndexingCost putCost) {
         // A node of release 0.3.0 can decode no other external version than the implied one.
         ExternalVersion externalVersion = schema.supports(ClusterVersion.V0_4)
                 ? versions.externalVersion()
                 : ExternalVersion.ofLastWrite(versions.version());
-        return new Resolution.Changed(key, outcome, versions.version(), externalVersion, source, delta, cost);
+        return new Resolution.Changed(
+                key,
+                outcome,
+                versions.version(),
+                externalVersion,
+                source,
+                attributes,
+                attributes == null ? putCost : IndexingCost.ZERO);
     }
 
     /** A write with {@code if_max_seq_no} must not conflict with an earlier transmission of itself. */

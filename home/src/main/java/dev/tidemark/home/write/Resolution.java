@@ -4,9 +4,9 @@ import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
+import dev.tidemark.home.store.AttributeState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
-import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteResult.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -16,25 +16,48 @@ public sealed interface Resolution {
     /** The write emits no record: it failed, or it is a no-op. */
     record Unchanged(WriteResult result) implements Resolution {}
 
-    /** The write emits a record: a put of {@code source}, or a tombstone if that is null. */
+    /**
+     * The write emits a record.
+     *
+     * @param source the whole source after the write, or null for a tombstone
+     * @param attributes null unless the record is an attribute update
+     */
     record Changed(
             DocumentKey key,
             Outcome outcome,
             long version,
             ExternalVersion externalVersion,
             byte @Nullable [] source,
-            @Nullable SourceDelta delta,
+            @Nullable AttributeState attributes,
             IndexingCost cost)
             implements Resolution {
         public DocumentRecord createRecord(long seqNo) {
+            if (attributes != null) {
+                return new DocumentRecord.Update(
+                        seqNo,
+                        key.indexId(),
+                        key.id(),
+                        version,
+                        externalVersion,
+                        attributes.contentSeqNo(),
+                        attributes.patch());
+            }
             return source == null
                     ? new DocumentRecord.Delete(seqNo, key.indexId(), key.id(), version, externalVersion)
                     : new DocumentRecord.Put(seqNo, key.indexId(), key.id(), version, externalVersion, source);
         }
 
         public DocumentState createState(long seqNo) {
-            DocumentState.Kind kind = source == null ? DocumentState.Kind.DELETED : DocumentState.Kind.LIVE;
-            return new DocumentState(kind, seqNo, version, externalVersion, source, delta);
+            if (source == null) {
+                return new DocumentState(DocumentState.Kind.DELETED, seqNo, version, externalVersion, null, null);
+            }
+            return new DocumentState(
+                    DocumentState.Kind.LIVE,
+                    seqNo,
+                    version,
+                    externalVersion,
+                    source,
+                    attributes == null ? AttributeState.ofPut(seqNo) : attributes);
         }
     }
 

@@ -278,7 +278,7 @@ class FeedReplayTest {
     /** Also asserts that no version falls. */
     private static Map<String, DocumentRecord> collectLastRecords(SimulatedHome home) {
         Map<String, DocumentRecord> recordsById = new HashMap<>();
-        for (LogRecord record : home.listCommittedRecords()) {
+        for (LogRecord record : home.listFullStateRecords()) {
             if (record instanceof DocumentRecord document) {
                 DocumentRecord previous = recordsById.put(document.id(), document);
                 assertThat(document.version()).isGreaterThanOrEqualTo(previous == null ? 0 : previous.version());

@@ -7,6 +7,8 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.AttributePatch;
+import dev.tidemark.core.record.AttributeValue;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
@@ -19,7 +21,6 @@ import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
-import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.protocol.home.WriteResult;
 import java.util.List;
@@ -35,18 +36,23 @@ class ShadowLeaderTest {
                 Catalog.create(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
         Catalog catalog = new CatalogEditor(empty, 3, Map.of())
                 .createIndex("items", Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS));
+        var patch = new AttributePatch(List.of(new AttributeValue("price", 1, "10".getBytes(UTF_8))));
         Batch batch = Batch.encodeRecords(List.of(
                 new DocumentRecord.Put(5, 3, "new", 1, SOURCE),
-                new DocumentRecord.Put(6, 3, "updated", 2, SOURCE),
-                new DocumentRecord.Delete(7, 3, "deleted", 2)));
-        AppliedState applied = new AppliedState(new LogPosition(4, 9), 7, new Tick(4, 1, 3), catalog);
-        LogEntry entry = new LogEntry(5, 3, batch, Map.of(6L, new SourceDelta(2, 300, 1)), List.of());
+                new DocumentRecord.Update(6, 3, "incremented", 2, ExternalVersion.NONE, 2, patch),
+                new DocumentRecord.Update(7, 3, "updated", 2, ExternalVersion.NONE, 2, patch),
+                new DocumentRecord.Delete(8, 3, "deleted", 2)));
+        AppliedState applied = new AppliedState(new LogPosition(4, 9), 8, new Tick(4, 1, 3), catalog);
+        LogEntry entry = new LogEntry(5, 3, batch, Map.of(), List.of());
 
         try (ShadowLeader shadow = new ShadowLeader(new AdvancedStore())) {
             assertThat(shadow.offerEntry(applied, entry).join())
                     .extracting(WriteResult::outcome)
                     .containsExactly(
-                            WriteResult.Outcome.CREATED, WriteResult.Outcome.UPDATED, WriteResult.Outcome.DELETED);
+                            WriteResult.Outcome.CREATED,
+                            WriteResult.Outcome.UPDATED,
+                            WriteResult.Outcome.UPDATED,
+                            WriteResult.Outcome.DELETED);
         }
     }
 

@@ -366,7 +366,10 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         while (storedBatchCount < batchCount) {
             for (LogRecord record : committedBatches.get(storedBatchCount++).decodeRecords()) {
                 if (record instanceof DocumentRecord document) {
-                    documents.put(new DocumentKey(document.indexId(), document.id()), DocumentState.ofRecord(document));
+                    DocumentKey key = new DocumentKey(document.indexId(), document.id());
+                    documents.put(
+                            key,
+                            documents.getOrDefault(key, DocumentState.ABSENT).applyRecord(document));
                 }
             }
         }
@@ -407,7 +410,12 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         return withSource
                 ? state
                 : new DocumentState(
-                        state.kind(), state.seqNo(), state.version(), state.externalVersion(), null, state.delta());
+                        state.kind(),
+                        state.seqNo(),
+                        state.version(),
+                        state.externalVersion(),
+                        null,
+                        state.attributes());
     }
 
     @Override

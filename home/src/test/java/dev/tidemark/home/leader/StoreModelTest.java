@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs random writes through the sequencer and two real stores, and compares the log, the responses and the stores with
- * a map, byte for byte. The stores take turns as the leader's, so each replays deltas that were computed on the other.
+ * a map, byte for byte. The stores take turns as the leader's, so each replays patches that were computed on the other.
  * {@code -Dtidemark.store.seeds=N} runs more seeds.
  */
 class StoreModelTest {
@@ -109,7 +109,7 @@ class StoreModelTest {
             }
             home.simulation.runFor(Duration.ofSeconds(5));
 
-            home.listCommittedRecords().forEach(this::checkAndApplyRecord);
+            home.listFullStateRecords().forEach(this::checkAndApplyRecord);
             requests.forEach(this::checkResponse);
             for (DocumentStore store : stores) {
                 home.changeLeader(store);
@@ -169,7 +169,7 @@ class StoreModelTest {
                         : choice < 40 ? WriteOperation.Type.DELETE : WriteOperation.Type.UPDATE;
         Map<String, String> fields = new LinkedHashMap<>();
         if (type == WriteOperation.Type.UPDATE) {
-            // Usually the same field of a document, so that deltas follow each other. Field FIELD_COUNT is a new one.
+            // Usually the same field of a document, so that patches follow each other. Field FIELD_COUNT is a new one.
             int field = Math.floorMod(random.nextInt(5) == 0 ? random.nextInt() : id.hashCode(), FIELD_COUNT + 1);
             fields.put("f" + field, createValue(random, random.nextInt(random.nextInt(10) == 0 ? 40 : 8)));
         } else if (type != WriteOperation.Type.DELETE) {
@@ -259,7 +259,7 @@ class StoreModelTest {
     }
 
     private void checkLookups(DocumentStore store, long indexId) {
-        int deltaCount = 0;
+        int patchCount = 0;
         for (String id : model.keySet()) {
             DocumentState state = store.readDocument(new DocumentKey(indexId, id), true);
             byte[] source = state.source();
@@ -268,10 +268,16 @@ class StoreModelTest {
                             ? new DocumentRecord.Delete(
                                     state.seqNo(), indexId, id, state.version(), state.externalVersion())
                             : new DocumentRecord.Put(
-                                    state.seqNo(), indexId, id, state.version(), state.externalVersion(), source));
-            deltaCount += state.delta() == null ? 0 : 1;
+                                    state.seqNo(),
+                                    indexId,
+                                    id,
+                                    state.version(),
+                                    state.externalVersion(),
+                                    state.attributes().contentSeqNo(),
+                                    source));
+            patchCount += source != null && state.attributes().contentSeqNo() < state.seqNo() ? 1 : 0;
         }
-        assertThat(deltaCount).isGreaterThan(100);
+        assertThat(patchCount).isGreaterThan(100);
     }
 
     private void checkScan(DocumentStore store, long indexId, long sinceSeqNo) {
@@ -294,6 +300,10 @@ class StoreModelTest {
     private void checkRecord(DocumentRecord record) {
         Document expected = Objects.requireNonNull(model.get(record.id()));
         assertThat(record.seqNo()).isEqualTo(expected.seqNo());
+        if (record instanceof DocumentRecord.Put put) {
+            assertThat(put.contentSeqNo())
+                    .isEqualTo(((DocumentRecord.Put) recordsBySeqNo.get(put.seqNo())).contentSeqNo());
+        }
         assertThat(record.version()).isEqualTo(expected.version());
         assertThat(record.externalVersion().value()).isEqualTo(expected.externalVersion());
         assertThat(record instanceof DocumentRecord.Put put ? new String(put.source(), UTF_8) : null)

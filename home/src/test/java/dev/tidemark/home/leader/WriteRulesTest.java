@@ -110,7 +110,7 @@ class WriteRulesTest {
                 }
             }
         }
-        assertThat(collectDocuments(home.listCommittedRecords())).isEqualTo(expectedRecords);
+        assertThat(collectDocuments(home.listFullStateRecords())).isEqualTo(expectedRecords);
     }
 
     @Test

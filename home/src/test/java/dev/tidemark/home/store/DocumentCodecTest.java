@@ -37,7 +37,7 @@ class DocumentCodecTest {
         Random random = new Random(seed);
         byte[] source = new byte[300];
         byte[] baseValue = SourceCodec.PLAIN.encodeValue(1, source);
-        DocumentState state = DocumentState.ofRecord(new DocumentRecord.Put(1, 1, "id", 1, source));
+        DocumentRecord.Put base = new DocumentRecord.Put(1, 1, "id", 1, source);
         int center = random.nextInt(source.length);
         for (long seqNo = 2; seqNo < 50; seqNo++) {
             int start = Math.clamp(center + random.nextInt(-40, 40), 0, source.length);
@@ -47,12 +47,13 @@ class DocumentCodecTest {
             random.ints(random.nextInt(10), 0, 2).forEach(edited::write);
             edited.write(source, end, source.length - end);
             source = edited.toByteArray();
-            SourceDelta delta = SourceDelta.findDelta(state, source);
+            SourceDelta delta = LegacyDeltas.findDelta(base, source);
+            base = delta == null ? new DocumentRecord.Put(seqNo, 1, "id", 1, source) : base;
             baseValue = delta == null ? SourceCodec.PLAIN.encodeValue(seqNo, source) : baseValue;
             MetadataRow row = MetadataRow.decodeValue(
                     MetadataRow.ofRecord(new DocumentRecord.Put(seqNo, 1, "id", Long.MAX_VALUE - seqNo, source), delta)
                             .encodeValue());
-            state = row.toState(row.restoreSource(baseValue, SourceCodec.PLAIN));
+            DocumentState state = row.toState(row.restoreSource(baseValue, SourceCodec.PLAIN));
 
             assertThat(state.source()).isEqualTo(source);
             assertThat(List.of(state.seqNo(), state.version())).containsExactly(seqNo, Long.MAX_VALUE - seqNo);

@@ -12,6 +12,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.record.AttributePatch;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
@@ -97,7 +98,7 @@ class DocumentStoreTest {
                 .isEmpty();
         expected.forEach((id, record) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true))
                 .usingRecursiveComparison()
-                .isEqualTo(DocumentState.ofRecord(record)));
+                .isEqualTo(DocumentState.ABSENT.applyRecord(record)));
     }
 
     @Test
@@ -188,8 +189,9 @@ class DocumentStoreTest {
     }
 
     @Test
-    void readsCompressedSourcesAndDeltasDuringWritesAndAfterRestart() throws Exception {
+    void readsCompressedSourcesPatchesAndDeltasDuringWritesAndAfterRestart() throws Exception {
         Map<String, DocumentState> states = new HashMap<>();
+        Map<String, DocumentRecord.Put> wholePuts = new HashMap<>();
         AtomicBoolean writing = new AtomicBoolean(true);
         FutureTask<Boolean> reader = new FutureTask<>(() -> {
             while (writing.get()) {
@@ -203,7 +205,7 @@ class DocumentStoreTest {
         Thread.ofPlatform().daemon().start(reader);
         try (StoreWriter writer = new StoreWriter(store)) {
             for (int version = 1; version <= 12_000; version++) {
-                writer.submitUpdate(createRandomChange(states, version));
+                writer.submitUpdate(createRandomChange(states, wholePuts, version));
                 if (version % 500 == 0) {
                     writer.awaitWritten();
                 }
@@ -215,7 +217,10 @@ class DocumentStoreTest {
         store.close();
         store = openStore("store");
 
-        assertThat(states.values()).anyMatch(state -> state.delta() != null);
+        assertThat(states.keySet().stream().map(id -> store.readDocument(new DocumentKey(INDEX_ID, id), false)))
+                .anyMatch(state -> state.kind() == DocumentState.Kind.LIVE && state.attributes() == null)
+                .anyMatch(state ->
+                        state.attributes() != null && state.attributes().contentSeqNo() < state.seqNo());
         assertScanMatches(store, 0);
         assertScanMatches(store, seqNo - 1_000);
         // The first pass reads every row from RocksDB, and the second from the row cache.
@@ -235,7 +240,8 @@ class DocumentStoreTest {
     }
 
     /** Deletes, replaces or slightly changes a document, often the one with id 0. */
-    private StoreUpdate createRandomChange(Map<String, DocumentState> states, int version) {
+    private StoreUpdate createRandomChange(
+            Map<String, DocumentState> states, Map<String, DocumentRecord.Put> wholePuts, int version) {
         String id = Integer.toString(random.nextInt(5) == 0 ? 0 : random.nextInt(6_000));
         DocumentState previous = states.getOrDefault(id, DocumentState.ABSENT);
         String text = previous.source() != null && random.nextInt(3) > 0
@@ -243,18 +249,24 @@ class DocumentStoreTest {
                 : "{\"version\":" + version + ",\"n\":"
                         + random.longs(100).boxed().toList() + "}";
         byte[] source = random.nextInt(10) == 0 ? null : text.getBytes(UTF_8);
-        SourceDelta delta = source == null ? null : SourceDelta.findDelta(previous, source);
+        DocumentRecord.Put base = source == null || previous.source() == null ? null : wholePuts.get(id);
+        SourceDelta delta = base != null && version % 2 == 0 ? LegacyDeltas.findDelta(base, source) : null;
+        AttributePatch patch =
+                base != null && version % 2 == 1 ? AttributePatch.derivePatch(base.source(), source) : null;
         Resolution.Changed change = new Resolution.Changed(
                 new DocumentKey(INDEX_ID, id),
                 WriteResult.Outcome.UPDATED,
                 version,
                 ExternalVersion.ofLastWrite(version),
                 source,
-                delta,
+                patch == null ? null : new AttributeState(base.seqNo(), patch),
                 IndexingCost.ZERO);
         DocumentRecord record = change.createRecord(++seqNo);
         states.put(id, change.createState(seqNo));
-        expected.put(id, record);
+        expected.merge(id, record, DocumentRecord::mergeRecord);
+        if (delta == null && record instanceof DocumentRecord.Put put) {
+            wholePuts.put(id, put);
+        }
         StoreUpdate update = createUpdate(List.of(record));
         return new StoreUpdate(
                 update.state(), update.batch(), delta == null ? Map.of() : Map.of(seqNo, delta), null, null);

@@ -15,6 +15,7 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -34,6 +35,7 @@ final class CommittedHistory {
     private final List<LogEntry> entries = new ArrayList<>();
     private final List<AppliedState> states = new ArrayList<>();
     private final NavigableMap<Long, LogRecord> records = new TreeMap<>();
+    private final Map<Long, DocumentState> documentStatesBySeqNo = new HashMap<>();
     private final NavigableMap<Long, Catalog> catalogs = new TreeMap<>();
     private final NavigableMap<Long, Long> writeSeqNosByCommitTime = new TreeMap<>();
     private final Map<Long, NavigableMap<Long, NavigableMap<Long, DocumentRecord>>> versionsByIndexAndHash =
@@ -56,11 +58,28 @@ final class CommittedHistory {
             records.put(record.seqNo(), record);
             if (record instanceof DocumentRecord document) {
                 writeSeqNosByCommitTime.put(nanoTime, document.seqNo());
-                getVersionsByHash(document.indexId())
-                        .computeIfAbsent(HashRange.hashId(document.id()), _ -> new TreeMap<>())
-                        .put(document.seqNo(), document);
+                addVersion(document);
             }
         }
+    }
+
+    private void addVersion(DocumentRecord record) {
+        DocumentState previous = getDocumentState(record.indexId(), record.id(), record.seqNo());
+        documentStatesBySeqNo.put(record.seqNo(), previous.applyRecord(record));
+        NavigableMap<Long, DocumentRecord> versions = getVersionsByHash(record.indexId())
+                .computeIfAbsent(HashRange.hashId(record.id()), _ -> new TreeMap<>());
+        versions.put(
+                record.seqNo(),
+                versions.isEmpty() ? record : versions.lastEntry().getValue().mergeRecord(record));
+    }
+
+    DocumentState getDocumentState(long indexId, String id, long seqNo) {
+        long hash = HashRange.hashId(id);
+        List<DocumentRecord> documents = listDocuments(indexId, new HashRange(hash, hash + 1), seqNo);
+        return documents.isEmpty()
+                ? DocumentState.ABSENT
+                : Objects.requireNonNull(
+                        documentStatesBySeqNo.get(documents.getFirst().seqNo()));
     }
 
     /** Loses the entries after the first {@code entryCount}, and opens the epoch of a restore there. No log node may be running. */
@@ -162,7 +181,7 @@ final class CommittedHistory {
         return entry == null ? 0 : entry.getValue();
     }
 
-    /** Returns the documents and tombstones of {@code range} as of {@code seqNo}, in hash order. */
+    /** Returns the whole documents and tombstones of {@code range} as of {@code seqNo}, in hash order. */
     List<DocumentRecord> listDocuments(long indexId, HashRange range, long seqNo) {
         List<DocumentRecord> documents = new ArrayList<>();
         for (NavigableMap<Long, DocumentRecord> versions :
@@ -182,6 +201,7 @@ final class CommittedHistory {
             equal = (first.get(i) instanceof DocumentRecord.Put left
                             && second.get(i) instanceof DocumentRecord.Put right)
                     ? left.seqNo() == right.seqNo()
+                            && left.contentSeqNo() == right.contentSeqNo()
                             && left.version() == right.version()
                             && left.externalVersion().equals(right.externalVersion())
                             && left.id().equals(right.id())

@@ -8,7 +8,6 @@ import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.consensus.LeadershipLostException;
@@ -190,10 +189,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
 
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
-        long hash = HashRange.hashId(key.id());
-        List<DocumentRecord> documents =
-                history.listDocuments(key.indexId(), new HashRange(hash, hash + 1), getReadableSeqNo());
-        return documents.isEmpty() ? DocumentState.ABSENT : DocumentState.ofRecord(documents.getFirst());
+        return history.getDocumentState(key.indexId(), key.id(), getReadableSeqNo());
     }
 
     /** Only a random scenario that selects position 1 has a clock. In the others, a jump would skip 2^31 or change a fixed workload. */

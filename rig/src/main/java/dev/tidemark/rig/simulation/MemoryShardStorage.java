@@ -176,7 +176,14 @@ final class MemoryShardStorage implements ShardStorage {
         @Override
         public void applyRecord(DocumentRecord record, Mode mode) {
             node.countAppliedRecord();
-            DocumentRecord replaced = recordsByHash.put(HashRange.hashId(record.id()), record);
+            long hash = HashRange.hashId(record.id());
+            DocumentRecord replaced = recordsByHash.get(hash);
+            if (record instanceof DocumentRecord.Update update
+                    && !(replaced instanceof DocumentRecord.Put put && put.contentSeqNo() == update.contentSeqNo())) {
+                checkers.order().checkMissingContent(replica, update, mode == Mode.BACKFILL_PENDING);
+                return;
+            }
+            recordsByHash.merge(hash, record, DocumentRecord::mergeRecord);
             checkers.order().checkOverwrite(replica, replaced, record, mode == Mode.BACKFILL_ABSENT);
         }
 

@@ -27,6 +27,13 @@ final class OrderChecker extends Checker {
         }
     }
 
+    /** A real replica would discard itself, which would hide the fault. */
+    void checkMissingContent(ReplicaId replica, DocumentRecord.Update update, boolean chunkPending) {
+        if (!chunkPending) {
+            reportViolation(replica + " lacks the content of " + update);
+        }
+    }
+
     /** Returns a listener that checks each batch of a subscription before {@code listener} receives it. */
     ChannelClient.Listener checkStream(
             String node, long afterSeqNo, ShardFilter filter, ChannelClient.Listener listener) {

@@ -197,18 +197,13 @@ final class Workload {
     private void sendWrites(int count) {
         writeChecker.checkNewRecords();
         List<WriteOperation> operations = new ArrayList<>();
-        List<String> sources = new ArrayList<>();
+        List<NumberedWrite> writes = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             // Hot ids make a write race with the chunk that holds its document.
             String id = "d" + random.nextInt(random.nextInt(3) == 0 ? HOT_ID_COUNT : ID_COUNT);
-            String source = writeChecker.createSource();
-            sources.add(source);
             WriteOperation.Type type = Scenario.selectElement(random, WRITE_TYPES);
-            String body = switch (type) {
-                case INDEX, CREATE -> source;
-                case UPDATE -> "{\"doc\":" + source + "}";
-                case DELETE -> "";
-            };
+            writes.add(writeChecker.createWrite(type));
+            String body = writes.getLast().formatBody();
             operations.add(new WriteOperation(type, selectIndexName(), id, body.getBytes(UTF_8), null));
         }
         List<GatewayNode> gateways = SimulatedCluster.listGateways(cluster.listNodes());
@@ -216,7 +211,7 @@ final class Workload {
             Scenario.selectElement(random, gateways).sendWrites(operations).thenAccept(results -> {
                 for (int i = 0; i < count; i++) {
                     checkSaved(operations.get(i), results.get(i));
-                    writeChecker.checkResult(sources.get(i), results.get(i));
+                    writeChecker.checkResult(writes.get(i), results.get(i));
                 }
             });
         }

@@ -1,23 +1,24 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Map;
-import java.util.Objects;
+import java.util.List;
 import java.util.Set;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Checks I10: a write is saved at most once, never if it was refused, and never after a write that was sent once its
- * timeout had ended. Each write that it tracks has a distinct source.
+ * timeout had ended. Each counter must equal the sum of its saved increments.
  */
 final class WriteChecker {
     private final SimulatedCluster cluster;
-    private final Map<String, Long> sendNanosBySource = new HashMap<>();
-    private final Set<String> settledSources = new HashSet<>();
+    private final List<NumberedWrite> writes = new ArrayList<>();
+    private final Set<NumberedWrite> settledWrites = new HashSet<>();
     private long checkedSeqNo;
     private long latestSavedSendNanos = Long.MIN_VALUE;
 
@@ -25,35 +26,52 @@ final class WriteChecker {
         this.cluster = cluster;
     }
 
-    /** Returns the source for a write that is sent now. */
-    String createSource() {
-        String source = "{\"price\":" + sendNanosBySource.size() + "}";
-        sendNanosBySource.put(source, cluster.getSimulation().getNanoTime());
-        return source;
+    /** Returns a write that is sent now. */
+    NumberedWrite createWrite(WriteOperation.Type type) {
+        writes.add(
+                new NumberedWrite(writes.size(), type, cluster.getSimulation().getNanoTime()));
+        return writes.getLast();
     }
 
-    void checkResult(String source, WriteResult result) {
-        if (result.error() != null && result.getHttpStatus() < 500 && !settledSources.add(source)) {
-            reportViolation(source + " is saved, but its result is " + result);
+    void checkResult(NumberedWrite write, WriteResult result) {
+        if (result.error() != null && result.getHttpStatus() < 500 && !settledWrites.add(write)) {
+            reportViolation(write + " is saved, but its result is " + result);
         }
     }
 
     void checkNewRecords() {
         for (LogRecord record : cluster.getHistory().listRecords(checkedSeqNo + 1, Long.MAX_VALUE)) {
             checkedSeqNo = record.seqNo();
-            if (record instanceof DocumentRecord.Put put) {
-                String source = new String(put.source(), StandardCharsets.UTF_8);
-                long sendNanos = Objects.requireNonNull(sendNanosBySource.get(source));
-                if (!settledSources.add(source)) {
-                    reportViolation(source + " at seqNo " + put.seqNo() + " was refused or saved before");
-                }
-                if (sendNanos + GatewayNode.WRITE_TIMEOUT.toNanos() < latestSavedSendNanos) {
-                    reportViolation(
-                            source + " at seqNo " + put.seqNo() + " follows a write that was sent after its timeout");
-                }
-                latestSavedSendNanos = Math.max(latestSavedSendNanos, sendNanos);
+            if (record instanceof DocumentRecord document && !(record instanceof DocumentRecord.Delete)) {
+                checkRecord(document);
             }
         }
+    }
+
+    private void checkRecord(DocumentRecord record) {
+        JsonNode source = readSource(record, record.seqNo());
+        NumberedWrite write = writes.get(source.required("price").intValue());
+        if (!settledWrites.add(write)) {
+            reportViolation(write + " at seqNo " + record.seqNo() + " was refused or saved before");
+        }
+        if (write.sendNanos() + GatewayNode.WRITE_TIMEOUT.toNanos() < latestSavedSendNanos) {
+            reportViolation(write + " at seqNo " + record.seqNo() + " follows a write that was sent after its timeout");
+        }
+        latestSavedSendNanos = Math.max(latestSavedSendNanos, write.sendNanos());
+        long expectedViews = write.computeViews(
+                readSource(record, record.seqNo() - 1).path("views").asLong(0));
+        if (source.required("views").longValue() != expectedViews) {
+            reportViolation(write + " at seqNo " + record.seqNo() + " yields " + source + ", expected " + expectedViews
+                    + " views");
+        }
+    }
+
+    /** Returns the source at {@code seqNo} of the document of {@code record}, or a missing node. */
+    private JsonNode readSource(DocumentRecord record, long seqNo) {
+        byte[] source = cluster.getHistory()
+                .getDocumentState(record.indexId(), record.id(), seqNo)
+                .source();
+        return source == null ? Json.MAPPER.missingNode() : Json.MAPPER.readTree(source);
     }
 
     private void reportViolation(String description) {

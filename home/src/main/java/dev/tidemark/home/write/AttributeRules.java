@@ -1,0 +1,44 @@
+package dev.tidemark.home.write;
+
+import dev.tidemark.core.record.AttributePatch;
+import dev.tidemark.core.record.AttributeValue;
+import dev.tidemark.home.store.AttributeState;
+import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.mapping.AttributeFields;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes the attribute updates of one index.
+ *
+ * @param generations the fields of each generation that any region serves, builds or retains
+ */
+record AttributeRules(List<AttributeFields> generations) {
+    /** Returns the state after replacing the source of {@code current} with {@code source}, or null if that needs a put. */
+    @Nullable
+    AttributeState findNextState(DocumentState current, byte[] source) {
+        AttributeState state = current.attributes();
+        if (state == null) {
+            return null;
+        }
+        AttributePatch change = AttributePatch.derivePatch(Objects.requireNonNull(current.source()), source);
+        if (change == null) {
+            return null;
+        }
+        // A field of an earlier update may be no attribute in a newer generation.
+        AttributePatch patch = state.patch().mergePatch(change);
+        return isApplicable(patch) ? new AttributeState(state.contentSeqNo(), patch) : null;
+    }
+
+    private boolean isApplicable(AttributePatch patch) {
+        for (AttributeFields fields : generations) {
+            for (AttributeValue value : patch.values()) {
+                if (fields.encodeValue(value) == null && !fields.isUnindexed(value.fieldName())) {
+                    return false;
+                }
+            }
+        }
+        return patch.values().size() <= AttributePatch.MAX_FIELD_COUNT;
+    }
+}

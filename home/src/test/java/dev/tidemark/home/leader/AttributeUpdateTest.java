@@ -1,0 +1,185 @@
+package dev.tidemark.home.leader;
+
+import static dev.tidemark.home.TestTopology.TOPOLOGY;
+import static dev.tidemark.home.leader.Writes.INDEX_NAME;
+import static dev.tidemark.home.leader.Writes.createIndexWrite;
+import static dev.tidemark.home.leader.Writes.createUpdate;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.protocol.home.BeginRebuildRequest;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.verify.DocumentDigest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AttributeUpdateTest {
+    private static final String DEFINITION = """
+            {'settings':{'sort.field':'created'},'mappings':{'properties':{
+              'price':{'type':'%s'},'views':{'type':'long'},'created':{'type':'long'},'edited':{'type':'date'},
+              'state':{'type':'keyword'},'sold':{'type':'boolean'},'point':{'type':'geo_point'},
+              'stats':{'properties':{'likes':{'type':'integer','ignore_malformed':true}}},
+              'year':{'type':'short','fields':{'text':{'type':'keyword'}}},'weight':{'type':'long','doc_values':false},
+              'width':{'type':'long','copy_to':'size'},'size':{'type':'long'}}}}""";
+
+    private SimulatedHome home = new SimulatedHome(1, Map.of("limits.max_document_bytes", "1kb"));
+    private long indexId;
+
+    @BeforeEach
+    void createIndex() {
+        indexId = home.createIndex(INDEX_NAME, DEFINITION.formatted("float"))
+                .catalog()
+                .seqNo();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            { 'price': 1, 'state': 'a' }  | { 'price': 2.5, 'state': 'a' } | [price[0]=2.5]
+            {'edited':'2026-01-01'}       | {'edited':'2026-01-02'}        | [edited[0]="2026-01-02"]
+            {'stats':{'likes':1}}         | {'stats':{'likes':2}}          | [stats.likes[0]=2]
+            {'unmapped':'a'}              | {'unmapped':'é'}               | [unmapped[0]="é"]
+            {'stats':{'likes':1}}         | {'stats':{'likes':'many'}}     | put
+            {'price':1}                   | {'price':''}                   | put
+            {'price':1,'state':'a'}       | {'price':2,'state':'b'}        | put
+            {'price':1}                   | {'price':1,'views':1}          | put
+            {'created':1}                 | {'created':2}                  | put
+            {'sold':false}                | {'sold':true}                  | put
+            {'point':{'lat':1,'lon':1}}   | {'point':{'lat':2,'lon':1}}    | put
+            {'year':1}                    | {'year':2}                     | put
+            {'weight':1}                  | {'weight':2}                   | put
+            {'width':1}                   | {'width':2}                    | put
+            {'size':1}                    | {'size':2}                     | put
+            """)
+    void recognizesAnAttributeUpdateInAPartialOrWholeDocument(String oldSource, String newSource, String expected) {
+        for (WriteOperation write :
+                List.of(createIndexWrite("a", newSource), createUpdate("b", "{'doc':" + newSource + "}"))) {
+            home.write(createIndexWrite(write.id(), oldSource));
+            home.changeLeader();
+            home.write(write);
+
+            assertThat(describeLastRecord()).isEqualTo(expected);
+            assertThat(home.getLastSource()).isEqualTo(newSource);
+        }
+    }
+
+    @Test
+    void reindexesADocumentThatIsPutWithTheSameSource() {
+        home.write(createIndexWrite("a", "{'price':1}"), createIndexWrite("a", "{'price':1}"));
+
+        assertThat(describeLastRecord()).isEqualTo("put");
+    }
+
+    @Test
+    void sendsNoUpdateUnderThePreviousClusterVersion() {
+        home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
+        createIndex();
+        home.write(createIndexWrite("a", "{'views':1}"), createUpdate("a", "{'script':'ctx._source.views++'}"));
+
+        assertThat(describeLastRecord()).isEqualTo("put");
+        assertThat(home.getLastSource()).isEqualTo("{'views':2}");
+    }
+
+    @Test
+    void putsOnceIfAnUpdatedFieldIsNoAttributeInARebuild() {
+        home.write(createIndexWrite("a", "{'price':1,'views':1}"));
+        assertThat(updateDocument("{'price':2}")).isEqualTo("[price[0]=2]");
+        home.call(new BeginRebuildRequest(
+                INDEX_NAME,
+                SimulatedHome.encodeJson("{'confirm_field_changes':['price'],"
+                        + DEFINITION.formatted("keyword").substring(1))));
+
+        assertThat(updateDocument("{'views':2}")).isEqualTo("put");
+        assertThat(updateDocument("{'views':3}")).isEqualTo("[views[1]=3]");
+        assertThat(updateDocument("{'price':3}")).isEqualTo("put");
+    }
+
+    @Test
+    void putsAtTheSeventeenthUpdatedField() {
+        home.write(createIndexWrite(
+                "a",
+                IntStream.range(0, 17)
+                        .mapToObj(index -> "'f" + index + "':0")
+                        .collect(Collectors.joining(",", "{", "}"))));
+        for (int index = 0; index < 16; index++) {
+            assertThat(updateDocument("{'f" + index + "':1}")).startsWith("[f0[0]=1");
+        }
+
+        assertThat(updateDocument("{'f16':1}")).isEqualTo("put");
+    }
+
+    @Test
+    void rejectsAnUpdateThatExceedsTheLengthLimitOrIsNoUtf8() {
+        home.write(createIndexWrite("a", "{'note':'a','text':'" + "x".repeat(990) + "'}"));
+        byte[] overlongEncoding = "{\"doc\":{\"note\":\"\u00c1\u0081\"}}".getBytes(ISO_8859_1);
+
+        assertThat(home.write(createUpdate("a", "{'doc':{'note':'" + "x".repeat(40) + "'}}"))
+                        .toString())
+                .contains("over the limit");
+        assertThat(home.write(new WriteOperation(WriteOperation.Type.UPDATE, INDEX_NAME, "a", overlongEncoding, null))
+                        .toString())
+                .contains("UTF-8");
+        assertThat(describeLastRecord()).isEqualTo("put");
+    }
+
+    @Test
+    void keepsTheContentPositionAndEveryUpdatedFieldThroughACheckpoint(@TempDir Path directory) {
+        try (DocumentStore store =
+                new DocumentStore(directory.resolve("store"), TOPOLOGY, 32 << 20, () -> {}, _ -> {})) {
+            long contentSeqNo = home.write(createIndexWrite("a", "{'price':1,'views':1}"))
+                    .getFirst()
+                    .seqNo();
+            updateDocument("{'price':2}");
+            updateDocument("{'price':1}");
+            home.changeLeader(store);
+            store.createCheckpoint(directory.resolve("checkpoint"));
+            store.replaceState(directory.resolve("checkpoint"));
+            home.changeLeader(store);
+
+            assertThat(updateDocument("{'views':2}")).isEqualTo("[price[0]=1, views[1]=2]");
+
+            home.changeLeader(store);
+            DocumentRecord.Put scanned = (DocumentRecord.Put)
+                    store.scanRange(new BackfillRequest(indexId, HashRange.ALL, contentSeqNo, 0, 1 << 20), 0)
+                            .orElseThrow()
+                            .records()
+                            .getFirst();
+            assertThat(scanned.source()).isEqualTo(SimulatedHome.encodeJson("{'price':1,'views':2}"));
+            assertThat(scanned.contentSeqNo()).isEqualTo(contentSeqNo);
+            assertThat(DocumentDigest.ofRecord(scanned))
+                    .isNotEqualTo(DocumentDigest.ofRecord(new DocumentRecord.Put(
+                            scanned.seqNo(), indexId, "a", scanned.version(), scanned.source())));
+        }
+    }
+
+    private String updateDocument(String patch) {
+        assertThat(home.write(createUpdate("a", "{'doc':" + patch + "}"))
+                        .getFirst()
+                        .error())
+                .isNull();
+        return describeLastRecord();
+    }
+
+    /** Returns the values of an attribute update, or {@code put}. */
+    private String describeLastRecord() {
+        return home.listCommittedRecords().reversed().stream()
+                .filter(DocumentRecord.class::isInstance)
+                .map(record -> record instanceof DocumentRecord.Update update
+                        ? update.patch().values().toString()
+                        : "put")
+                .findFirst()
+                .orElseThrow();
+    }
+}
