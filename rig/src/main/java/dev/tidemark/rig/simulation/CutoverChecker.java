@@ -49,6 +49,7 @@ final class CutoverChecker extends Checker {
             if ((heldSeqNo == null
                             || !history.listActiveShards(region, heldSeqNo).contains(shard))
                     && !hasOtherIndexAdvanced(region, shard, previous, point)
+                    && !deletesServedIndex(previous, point)
                     && !isActiveSinceUnobservedCandidate(region, shard, previous, point)) {
                 reportViolation("region " + region + " publishes " + point + ", but shard " + shard
                         + " has held no tick since its cutover");
@@ -64,6 +65,18 @@ final class CutoverChecker extends Checker {
                 .anyMatch(entry -> entry.getValue().subSet(previous.seqNo(), false, point.seqNo(), true).stream()
                         .anyMatch(seqNo -> history.listActiveShards(region, seqNo)
                                 .containsAll(List.of(shard, entry.getKey().shard()))));
+    }
+
+    /** The deletion of an index counts as another index, but only for the tick of its own catalog. */
+    private boolean deletesServedIndex(Tick previous, Tick point) {
+        return point.seqNo() == point.catalogSeqNo() + 1
+                && history.getCatalogAt(previous.seqNo()).indexes().stream()
+                        .anyMatch(index -> history.getCatalogAt(point.catalogSeqNo() - 1)
+                                        .findIndex(index.id())
+                                        .isPresent()
+                                && history.getCatalogAt(point.seqNo())
+                                        .findIndex(index.id())
+                                        .isEmpty());
     }
 
     /**

@@ -18,6 +18,7 @@ import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The first observed point of region {@code eu} follows a rollback, and its shard has held no tick. */
@@ -64,18 +65,38 @@ class CutoverCheckerTest {
         assertThatThrownBy(() -> checkFirstPoint(point)).hasMessageContaining(VIOLATION);
     }
 
+    @Test
+    void acceptsACutoverOnlyAtTheFirstTickAfterTheDeletionOfAnotherIndex() {
+        Generation generation =
+                new Generation(1, 2, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of());
+        IndexMetadata other = new IndexMetadata(2, "shops", List.of(generation), Map.of("eu", 1), null);
+        Tick previous = commitActiveGeneration(1, 1, other);
+        commitActiveGeneration(2, 2, other);
+        Tick deletionTick = commitActiveGeneration(2, 2);
+        Tick laterTick = commitActiveGeneration(2, 2);
+
+        assertThatNoException().isThrownBy(() -> checkPoint(previous, deletionTick));
+        assertThatThrownBy(() -> checkPoint(previous, laterTick)).hasMessageContaining(VIOLATION);
+    }
+
     private void checkFirstPoint(Tick point) {
-        simulation.schedule(0, () -> checker.checkPoint("eu", Tick.ZERO, point));
+        checkPoint(Tick.ZERO, point);
+    }
+
+    private void checkPoint(Tick previous, Tick point) {
+        simulation.schedule(0, () -> checker.checkPoint("eu", previous, point));
         simulation.runFor(Duration.ofMillis(1));
     }
 
     /** Commits a catalog, and returns the tick that follows it. */
-    private Tick commitActiveGeneration(int number, int publicNumber) {
+    private Tick commitActiveGeneration(int number, int publicNumber, IndexMetadata... otherIndexes) {
         long seqNo = history.getState().tick().seqNo() + 1;
         Generation generation = new Generation(
                 number, 1, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of(), publicNumber);
         IndexMetadata index = new IndexMetadata(1, "listings", List.of(generation), Map.of("eu", number), null);
-        Catalog catalog = Catalog.create(seqNo, History.EMPTY, topology, List.of(index), Settings.DEFAULTS);
+        List<IndexMetadata> indexes =
+                Stream.concat(Stream.of(index), Stream.of(otherIndexes)).toList();
+        Catalog catalog = Catalog.create(seqNo, History.EMPTY, topology, indexes, Settings.DEFAULTS);
         Tick tick = new Tick(seqNo + 1, history.getEntryCount() + 1, seqNo);
         Batch batch = Batch.encodeRecords(List.of(new CatalogRecord(catalog), tick));
         history.addEntry(new LogEntry(1, 0, batch, Map.of(), List.of()), 0);
