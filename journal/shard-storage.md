@@ -31,13 +31,13 @@ first `views`. So **an update never changes which documents have a field, or how
 // core.record. valueIndex is the literal's rank among the source's scalar values, which no update changes.
 record AttributeValue(String fieldName, int valueIndex, byte[] literal) {}
 record AttributePatch(List<AttributeValue> values) { byte[] applyTo(byte[] source, int offset, int length); }
-record Put(..., long contentSeqNo, byte[] source)             // equals seqNo, except in backfills and commits
+record Put(..., long contentSeqNo, byte[] source)             // equals seqNo in the log
 record Update(..., long contentSeqNo, AttributePatch patch)   // a third DocumentRecord
 ```
 
 A patch is **cumulative**: it has every field changed since `contentSeqNo`, also one that has its old value again. It therefore applies to any source since that
 position, and only the last update counts. Home sends one only under cluster version 0.4, for at most 16 fields, and only if each is an attribute, or is not
-indexed at all, in every generation. Until small records pass their model, home sends a `Put` with the patch attached, and `DecodedBatch` turns it into an `Update` outside a backfill.
+indexed at all, in every generation. The log carries it as an `Update`; see [small-records.md](small-records.md).
 
 `BufferedIndex.applyRecord` finds an update's document by its id term, checks its `contentSeqNo`, encodes the literals, reads the old values, and appends an entry.
 **If a field is indexed but is no attribute here, does not parse, or has not exactly one value, it indexes the patched source under the same `contentSeqNo`.**
@@ -216,7 +216,7 @@ Old-format segments are rewritten one at a time, largest first, when no other la
 
 ## 8. Tracks
 
-Each step leaves main working. The minutes are deadlines. Home sends no patch before steps A3 and E3 pass, and until then tests make their own. `core.record`, `Schema.isAttribute` and the backfill's model belong to the work on home, which lands the records first.
+Each step leaves main working. The minutes are deadlines. Home sends no patch before steps A3 and E3 pass, and until then tests make their own. `core.record`, `AttributeFields` and the backfill's model belong to the work on home, which lands the records first.
 
 | track | owns | steps | deletes |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 2027-01-06. **Decision:** the WAN carries full documents, and the store has a dictionary per index and deltas.
 [write-path-lag.md](write-path-lag.md) supersedes the pair codes, and with them these WAN figures. [write-resend.md](write-resend.md)
-has since bounded a write of unknown outcome.
+has since bounded a write of unknown outcome. [small-records.md](small-records.md) replaces the deltas, and sends patches after all.
 
 ## The problem
 
