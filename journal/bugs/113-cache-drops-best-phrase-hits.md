@@ -11,7 +11,7 @@ the bounds are too loose to matter.
 
 **Fix:** Only the first term bounds the score.
 
-**Tests:** `SearchParametersTest.keepsTheBestHitsOfAPhraseOnceItsFieldIsCached`; the script
+**Tests:** `SearchParametersTest.keepsTheBestHitsOfAPhraseWhoseFirstTermRepeatsAtAPosition`; the script
 `search_cache_drops_best_phrase_hits`.
 
 **Cost:** Phrases are pruned less; not measured.
