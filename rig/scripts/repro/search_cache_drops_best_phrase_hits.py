@@ -2,7 +2,7 @@
 """SE-12, SE-01: once its field is in the search cache, a `match_phrase` omits the best hits, at the same watermark.
 
 The index analyzer has `keyword_repeat` and a stemmer, so a word that equals its stem occurs twice at one position.
---control adds `remove_duplicates`. --no-cache keeps the analyzer and disables the postings cache; it also exits with 0.
+--control adds `remove_duplicates`. --no-cache keeps the analyzer and disables the search cache; it also exits with 0.
 """
 
 import sys

@@ -44,6 +44,7 @@ import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.protocol.shard.PointInTimeRequest;
 import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.simulator.SimulatedNetwork;
@@ -133,6 +134,12 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     /** Applies {@code puts} in order, in segments whose sizes depend on {@code segmentSeed}. */
     SearchFixture(String definition, List<Put> puts, long segmentSeed, Map<String, String> settings)
             throws IOException {
+        this(definition, puts, segmentSeed, settings, false);
+    }
+
+    /** If {@code upgraded}, the first segment of each shard has the formats of release 0.3.0. */
+    SearchFixture(String definition, List<Put> puts, long segmentSeed, Map<String, String> settings, boolean upgraded)
+            throws IOException {
         layout = Layouts.parseLayout(parseJson(definition), null, Settings.DEFAULTS);
         Random random = new Random(segmentSeed);
         Topology topology = new Topology(
@@ -170,7 +177,8 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                     puts.stream()
                             .filter(put -> range.contains(HashRange.hashId(put.id())))
                             .toList(),
-                    random));
+                    random,
+                    upgraded));
         }
         service.getPathService().getManager().runMaintenance();
         operations = new ReadOperations(context, this, task -> {
@@ -229,10 +237,12 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     }
 
     /** Backfills the first records into a few segments, and leaves the last ones, and their deletions, in memory. */
-    private IndexSearcher buildShard(int shardNumber, List<Put> puts, Random random) throws IOException {
+    private IndexSearcher buildShard(int shardNumber, List<Put> puts, Random random, boolean upgraded)
+            throws IOException {
         LuceneNodeStorage node =
                 new LuceneNodeStorage(directory, IndexMetrics.registerMeters(new SimpleMeterRegistry()));
         node.addDerivedIndex(service.getPathService().getManager());
+        node.setWritesNewFormats(!upgraded);
         ShardStorage storage = node.openShard(new ShardId(1, 1, shardNumber), layout, _ -> {});
         storages.add(storage);
         storage.loadCommits();
@@ -243,6 +253,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
             writer.applyRecord(puts.get(i), ShardWriter.Mode.BACKFILL);
             if (i > puts.size() * 5 / 8 && random.nextInt(puts.size()) < 24) {
                 writer.openSnapshot().close();
+                node.setWritesNewFormats(true);
             }
         }
         // This snapshot ends the backfill, so that the next one flushes nothing.
@@ -280,6 +291,12 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     /** Makes searches read an earlier tick. The constructor's is 0. */
     void selectTick(int tick) {
         searchers = searchersByTick.get(tick);
+    }
+
+    /** Reads a document as a local rebuild does. Returns null if it is absent. */
+    Put findDocument(String id) throws IOException {
+        IndexSearcher searcher = searchers.get(HashRange.findShard(HashRange.hashId(id), searchers.size()));
+        return StoredDocuments.findDocument(searcher.getIndexReader(), 1, id);
     }
 
     List<LeafReader> listSegments() {
