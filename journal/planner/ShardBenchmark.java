@@ -76,6 +76,9 @@ public final class ShardBenchmark {
         long endNanos = System.nanoTime() + Integer.getInteger("warmUpSeconds", 25) * 1_000_000_000L;
         for (int seed = 1000; System.nanoTime() < endNanos; seed++) {
             measurePass(createRequests(source, generator, seed, 1000));
+            if (seed < 1005) {
+                node.accelerateWarmUp();
+            }
         }
         Map<String, List<Long>> microsByClass = new TreeMap<>();
         Thread.ofPlatform().name("measured").start(() -> {

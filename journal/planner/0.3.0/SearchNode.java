@@ -25,6 +25,8 @@ final class SearchNode {
         });
     }
 
+    void accelerateWarmUp() {}
+
     static DocumentRecord.Put findDocument(LuceneSnapshot snapshot, String id) throws IOException {
         return StoredDocuments.findDocument(snapshot.getSearcher().getIndexReader(), 1, id);
     }

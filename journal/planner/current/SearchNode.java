@@ -2,27 +2,31 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.core.record.*;
 import dev.tidemark.index.lucene.*;
+import dev.tidemark.index.paths.*;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.*;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.*;
 import java.util.List;
-import java.util.concurrent.Executors;
+import java.util.concurrent.*;
 
 /** The part of ShardBenchmark.java that depends on the version. */
 final class SearchNode {
-    final SegmentCache cache = new SegmentCache(Long.MAX_VALUE, Long.MAX_VALUE, Executors.newCachedThreadPool(), System::nanoTime);
+    final AccessPathManager paths = new AccessPathManager(new AccessPathManager.Limits(Long.getLong("pathBytes", 1L << 40), 1L << 30),
+            Executors.newCachedThreadPool(), System::nanoTime, (_, failure) -> failure.printStackTrace());
+    final SegmentCache cache = new SegmentCache(paths);
     final AggregationCache aggregationCache = new AggregationCache(128 << 20);
 
     SearchNode(LuceneNodeStorage storage) {
-        storage.setSegmentWarmer((shard, segments) -> {
-            try {
-                cache.warmSegments(shard.indexId(), segments);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        storage.addDerivedIndex(paths);
+        Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(paths::runMaintenance, 0, 250, TimeUnit.MILLISECONDS);
+    }
+
+    /** Multiplies the credits by 4, since the warm-up has one thread and lasts seconds. */
+    void accelerateWarmUp() {
+        paths.addCredits(paths.listCredits().stream().map(credit -> new AccessPathManager.PathCredit(credit.indexId(), credit.path(),
+                3 * credit.savedNanos())).toList());
     }
 
     static DocumentRecord.Put findDocument(LuceneSnapshot snapshot, String id) throws IOException {
@@ -30,7 +34,11 @@ final class SearchNode {
     }
 
     static DocumentRecord createPriceChange(long seqNo, DocumentRecord.Put current, byte[] source) {
-        return new DocumentRecord.Put(seqNo, 1, current.id(), current.version() + 1, source);
+        AttributePatch patch = AttributePatch.derivePatch(current.source(), source);
+        // A patch must have every field that any earlier one has changed.
+        return patch.values().isEmpty()
+                ? new DocumentRecord.Put(seqNo, 1, current.id(), current.version() + 1, source)
+                : new DocumentRecord.Update(seqNo, 1, current.id(), current.version() + 1, current.externalVersion(), current.contentSeqNo(), patch);
     }
 
     ShardSearchResponse executeSearch(ShardSearchRequest request, List<ShardView> views, SearchDeadline deadline, FetchBudget budget) {

@@ -128,7 +128,7 @@ final class HitSearch {
         return planners.apply(segment.getShard()).createPlan(filter, false);
     }
 
-    private static Query addFilter(Query query, Query filter) {
+    static Query addFilter(Query query, Query filter) {
         return new BooleanQuery.Builder()
                 .add(query, BooleanClause.Occur.MUST)
                 .add(filter, BooleanClause.Occur.FILTER)

@@ -2,6 +2,7 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.index.search.aggregation.AggregationPass;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.AccessMethod;
 import dev.tidemark.index.search.execution.BatchScorer;
 import dev.tidemark.index.search.execution.Costs;
 import dev.tidemark.index.search.execution.DocRange;
@@ -87,6 +88,7 @@ final class SegmentSearch {
         private boolean counted;
         private @Nullable Matcher matcher;
         private int openedVersion;
+        private float openedMaxScore;
         private double estimatedNanos;
         private @Nullable BatchScorer scorer;
         private CachedSegment.@Nullable BatchFilter hitFilter;
@@ -167,8 +169,12 @@ final class SegmentSearch {
             }
         }
 
-        private boolean isOutdated(Matcher opened) {
-            return isPrunable(opened) && selector.getThresholdVersion() != openedVersion && opened.isStreamed();
+        /** Returns whether the threshold has risen, or the bound of the remaining scores has fallen. */
+        private boolean isOutdated(Matcher opened) throws IOException {
+            return isPrunable(opened)
+                    && opened.isStreamed()
+                    && (selector.getThresholdVersion() != openedVersion
+                            || (openedMaxScore > 0 && plan.getMaxScore(getRemainder()) < openedMaxScore));
         }
 
         private boolean isPrunable(Matcher opened) {
@@ -178,6 +184,7 @@ final class SegmentSearch {
         private void openMatcher() throws IOException {
             DocRange range = getRemainder();
             openedVersion = needsEveryMatch() ? UNPRUNED : selector.getThresholdVersion();
+            openedMaxScore = needsEveryMatch() || candidates.getMinScore() == 0 ? 0 : plan.getMaxScore(range);
             Plan leadPlan = postFilter == null ? plan : postFilter.query().getPlan(segment);
             Matcher opened = applyFilter(
                     leadPlan.openMatcher(
@@ -235,6 +242,7 @@ final class SegmentSearch {
                     }
                     return bandCount > 0;
                 }
+                workspace.usedMethods.add(AccessMethod.KEY_BANDS);
                 run.searchDocuments();
                 if (!bands.finishBand(band)) {
                     return true;

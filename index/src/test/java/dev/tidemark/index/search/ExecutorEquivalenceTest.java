@@ -1,7 +1,6 @@
 package dev.tidemark.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.index.paths.AccessPathManager;
@@ -20,22 +19,16 @@ import dev.tidemark.index.search.sort.TopHitsCollector;
 import dev.tidemark.index.segment.DerivedIndex;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.index.segment.TickChanges;
+import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.protocol.shard.ShardSearchResponse;
-import dev.tidemark.query.SearchDefinition;
-import dev.tidemark.query.dsl.QueryParser;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +37,6 @@ import org.junit.jupiter.api.Test;
  * matches are sorted. The system property {@code seed} selects other documents and searches, and {@code searchCount} more of them.
  */
 class ExecutorEquivalenceTest {
-    private static final Schema SCHEMA = Schema.of(RandomShards.LAYOUT);
     private static final int SMALL_CACHE_BYTES = 100_000;
     private static final int SEARCH_COUNT = Integer.getInteger("searchCount", 400);
 
@@ -123,7 +115,10 @@ class ExecutorEquivalenceTest {
                                 .formatted(query, parameters);
                 ShardSearchResponse expected = shards.executeSearch(body, views, disabledCache);
                 ShardSearchResponse actual = shards.executeSearch(body, views, largeCache);
-                assertThat(listBuckets(actual)).as(body).isNotEmpty().isEqualTo(listBuckets(expected));
+                assertThat(ExhaustiveSearch.listBuckets(actual.aggregates(), 0))
+                        .as(body)
+                        .isNotEmpty()
+                        .isEqualTo(ExhaustiveSearch.listBuckets(expected.aggregates(), 0));
                 assertThat(actual.hitCount()).as(body).isEqualTo(expected.hitCount());
                 assertThat(actual.hitJsons()).as(body).containsExactlyElementsOf(expected.hitJsons());
             }
@@ -168,84 +163,11 @@ class ExecutorEquivalenceTest {
 
     private void checkSearch(List<ShardView> views) throws IOException {
         String body = searches.createSearch();
-        SearchDefinition search = SearchDefinition.parseSearch(
-                Json.MAPPER.readTree(body.replace('\'', '"')), SCHEMA, RandomShards.LIMITS, 0);
-        HitOrder order = new SortParser(SCHEMA).parseOrder(search.sort(), search.searchAfter());
-        int docCount = views.stream()
-                .mapToInt(view -> view.getSearcher().getIndexReader().numDocs())
-                .sum();
-        TopHitsCollector allHits =
-                new TopHitsCollector(order, docCount + 1, Long.MAX_VALUE, search.trackScores(), _ -> {});
-        collectAllMatches(search, RandomShards.listSegments(views, disabledCache), allHits);
-        List<byte[]> expectedKeys = allHits.listCandidates().stream()
-                .limit(search.size() == 0 ? 0 : search.from() + search.size())
-                .map(candidate -> order.encodeKey(candidate.values()))
-                .toList();
-        ShardSearchResponse first = null;
-        for (SegmentCache cache : List.of(disabledCache, largeCache, smallCache)) {
-            ShardSearchResponse response = shards.executeSearch(body, views, cache);
-            assertThat(response.hitKeys()).as(body).containsExactlyElementsOf(expectedKeys);
-            assertThat(response.hitCount())
-                    .as(body)
-                    .isBetween(
-                            response.hitCountExact() ? allHits.getHitCount() : search.hitCountLimit() + 1,
-                            allHits.getHitCount());
-            assertThat((Object) response.maxScore())
-                    .as(body)
-                    .isEqualTo(search.size() == 0 ? Float.NaN : allHits.getMaxScore());
-            first = first == null ? response : first;
-            assertThat(response.hitJsons()).as(body).containsExactlyElementsOf(first.hitJsons());
-            assertThat(listBuckets(response)).as(body).isEqualTo(listBuckets(first));
-        }
-    }
-
-    private static List<String> listBuckets(ShardSearchResponse response) {
-        return response.aggregates().stream()
-                .flatMap(aggregate -> IntStream.range(0, aggregate.counts().length)
-                        .mapToObj(i -> (aggregate.terms() == null
-                                        ? aggregate.keys()[i]
-                                        : aggregate.terms().getTerm(i)) + "="
-                                + aggregate.counts()[i]))
-                .sorted()
-                .toList();
-    }
-
-    private void collectAllMatches(SearchDefinition search, List<Segment> segments, TopHitsCollector hits)
-            throws IOException {
-        Query query = new QueryParser(SCHEMA, RandomShards.LIMITS.maxNestingDepth(), 0).parseQuery(search.query());
-        Workspace.getCurrent().startSearch(() -> {}, _ -> {});
-        HitSelector selector = hits.createSelector(null);
-        for (int i = 0; i < segments.size(); i++) {
-            CachedSegment segment = segments.get(i).data();
-            LiveSearcher searcher =
-                    new LiveSearcher(segments.get(i).view().getSearcher(), segment.getShard(), () -> {});
-            Scorer expected = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE, 1)
-                    .scorer(segment.getLeaf());
-            BatchScorer actual =
-                    new QueryPlanner(searcher).createPlan(query, true).openScorer(segment);
-            HitSelector.SegmentSelector candidates = selector.openSegment(segment, i);
-            DocIdSetIterator matches = expected == null ? DocIdSetIterator.empty() : expected.iterator();
-            while (matches.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-                int[] docIds = {matches.docID()};
-                if (segment.retainLiveDocuments(docIds, 1) == 1) {
-                    float[] scores = new float[1];
-                    actual.computeScores(docIds, 1, 0, scores);
-                    checkScore(search, scores[0], expected.score());
-                    hits.addHitCount(1);
-                    candidates.addMatches(docIds, 1, scores, new long[1]);
-                }
-            }
-        }
-        selector.flushCandidates(
-                (segmentIndex, read) -> segments.get(segmentIndex).runRead(read));
-    }
-
-    /** Lucene groups a sum differently in a segment that lacks some clauses, which can change the last bit. */
-    private void checkScore(SearchDefinition search, float actual, float expected) {
-        scoreCount++;
-        roundedScoreCount += actual == expected ? 0 : 1;
-        if (!(Math.abs(actual - expected) <= 2 * Math.ulp(expected))) {
-            fail("expected the score %s, got %s, for %s", expected, actual, search.query());
-        }
+        ExhaustiveSearch expected = new ExhaustiveSearch(body, views);
+        scoreCount += expected.scoreCount;
+        roundedScoreCount += expected.roundedScoreCount;
+        expected.checkResponse(shards.executeSearch(body, views, disabledCache), "no paths");
+        expected.checkResponse(shards.executeSearch(body, views, largeCache), "all paths");
+        expected.checkResponse(shards.executeSearch(body, views, smallCache), "some paths");
     }
 }

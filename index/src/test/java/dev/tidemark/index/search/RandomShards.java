@@ -60,7 +60,7 @@ final class RandomShards implements AutoCloseable {
     private final Path directory = Files.createTempDirectory("random-shards");
     private int seqNo;
 
-    private record View(ShardId getShard, Layout getLayout, IndexSearcher getSearcher) implements ShardView {
+    record View(ShardId getShard, Layout getLayout, IndexSearcher getSearcher) implements ShardView {
         @Override
         public void close() {
             try {
@@ -181,18 +181,28 @@ final class RandomShards implements AutoCloseable {
 
     static ShardSearchResponse executeSearch(
             String body, List<ShardView> views, SegmentCache cache, SearchDeadline deadline) {
+        return executeSearch(body, views, cache, new AggregationCache(0), deadline);
+    }
+
+    static ShardSearchResponse executeSearch(
+            String body, List<ShardView> views, SegmentCache cache, AggregationCache aggregationCache) {
+        try (ThreadEventLoop clock = new ThreadEventLoop("search-clock")) {
+            return executeSearch(body, views, cache, aggregationCache, new SearchDeadline(clock, LIMITS.timeout()));
+        }
+    }
+
+    private static ShardSearchResponse executeSearch(
+            String body,
+            List<ShardView> views,
+            SegmentCache cache,
+            AggregationCache aggregationCache,
+            SearchDeadline deadline) {
         ShardSearchRequest request = new ShardSearchRequest(
                 0, 0, "items", List.of(), body.replace('\'', '"').getBytes(UTF_8), 0, true);
         try (FetchBudget budget = new FetchBudget(LIMITS, new LargeReadPermits(1));
                 CopyLeases.Lease _ = cache.openLease()) {
             return new NodeSearch(
-                            request,
-                            views,
-                            listSegments(views, cache),
-                            LIMITS,
-                            deadline,
-                            budget,
-                            new AggregationCache(0))
+                            request, views, listSegments(views, cache), LIMITS, deadline, budget, aggregationCache)
                     .executeSearch();
         }
     }

@@ -48,6 +48,16 @@ final class FunctionEvaluator {
         }
     }
 
+    /** Returns whether a part of the segment has tighter bounds than the whole. */
+    boolean readsMonotonicColumn() {
+        for (SegmentFunction function : functions) {
+            if (function.column() != null && function.column().isMonotonic()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Replaces the inner query's {@code scores} with the final ones, or with 0 where they are below the minimum. */
     void applyFunctions(int[] docIds, int count, double minQueryScore, float[] scores) throws IOException {
         int[] candidates = workspace.ints.acquireElement();

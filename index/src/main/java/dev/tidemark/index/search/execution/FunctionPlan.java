@@ -8,6 +8,7 @@ import dev.tidemark.query.dsl.FunctionScoreQuery.ScoreFunction;
 import dev.tidemark.query.dsl.ScoreFormula;
 import dev.tidemark.query.dsl.ValueFunction;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -169,11 +170,18 @@ final class FunctionPlan extends Plan {
             return queryScorer;
         }
         FunctionEvaluator evaluator = new FunctionEvaluator(workspace, segment, functions, filters, formula);
-        return (docIds, count, minScore, scores) -> {
-            double minQueryScore =
-                    computeMinQueryScore(new DocRange(segment, docIds[0], docIds[count - 1] + 1), minScore);
-            queryScorer.computeScores(docIds, count, minQueryScore, scores);
-            evaluator.applyFunctions(docIds, count, minQueryScore, scores);
+        BatchScorer blockScorer = (docIds, count, minScore, scores) -> {
+            DocRange block = new DocRange(segment, docIds[0], docIds[count - 1] + 1);
+            double minQueryScore = computeMinQueryScore(block, minScore);
+            if (minQueryScore > 0 && query.getMaxScore(block) < minQueryScore) {
+                Arrays.fill(scores, 0, count, 0);
+            } else {
+                queryScorer.computeScores(docIds, count, minQueryScore, scores);
+                evaluator.applyFunctions(docIds, count, minQueryScore, scores);
+            }
         };
+        return evaluator.readsMonotonicColumn()
+                ? new BlockwiseScorer(workspace, blockScorer, segment.getMaxDoc())
+                : blockScorer;
     }
 }

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.LeafReaderContext;
@@ -134,7 +133,7 @@ final class KeywordPlan extends Plan {
             if (shardTerms.get(i).getDocFreq(segment) > 0) {
                 long value = isBoolean
                         ? NumericMapping.decodeBooleanTerm(terms.get(i))
-                        : DocValues.getSortedSet(segment.getReader(), fieldName).lookupTerm(terms.get(i));
+                        : shardTerms.get(i).findOrdinal(segment);
                 if (value >= codec.getMinimum() && value <= codec.getMaximum()) {
                     codes[count++] = codec.encodeValue(value);
                 }

@@ -8,6 +8,7 @@ import dev.tidemark.index.rows.WordReader;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class RowBatch {
     /** A read from the table costs about as much as passing over this many listed documents. */
     private static final int MAX_LISTED_PER_READ = 6;
 
+    private final Set<AccessMethod> usedMethods;
     private final int[] docIds = new int[4 * Workspace.BATCH_SIZE];
     private final int[] slots = new int[docIds.length];
     private int count;
@@ -34,6 +36,10 @@ final class RowBatch {
     private final int[] foundDocIds = new int[Workspace.BATCH_SIZE];
     private final int[] foundSlots = new int[Workspace.BATCH_SIZE];
     private int foundCount;
+
+    RowBatch(Set<AccessMethod> usedMethods) {
+        this.usedMethods = usedMethods;
+    }
 
     /** {@code addedDocIds} ascend, and are in {@code addedSlots} of {@code source}, which is a copy of {@code sourceRows}. */
     void addDocuments(
@@ -102,6 +108,7 @@ final class RowBatch {
         if (copiedWords == null) {
             tableWords.readValues(readDocIds, readCount, words);
         } else {
+            usedMethods.add(AccessMethod.COPIED_WORDS);
             copiedWords.readValues(foundSlots, readCount, words);
         }
         return listed;

@@ -225,6 +225,7 @@ final class RowMatcher extends Matcher {
                 case RowSource.Index index -> openIndex(index);
                 case RowSource.Table _, RowSource.AbsentCopy _ -> new TableScan(createFilter(null, TABLE, true));
             };
+            workspace.usedMethods.add(source.getMethod());
         }
         return lead;
     }

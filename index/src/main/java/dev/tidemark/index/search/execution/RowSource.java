@@ -30,6 +30,14 @@ sealed interface RowSource {
     /** A {@link Copy} that has not been built, and only receives credit. */
     record AbsentCopy(PathKey path, long rowCount, boolean streamed) implements RowSource {}
 
+    default AccessMethod getMethod() {
+        return switch (this) {
+            case Table _, AbsentCopy _ -> AccessMethod.TABLE_SCAN;
+            case Index _ -> AccessMethod.INDEX_SCAN;
+            case Copy copy -> copy.streamed() ? AccessMethod.GROUP_SCAN : AccessMethod.SORTED_SLICES;
+        };
+    }
+
     static Copy createCopy(PathKey path, boolean streamed, SlotTable.Version slots, int[] slices) {
         long rowCount = 0;
         for (int i = 0; i < slices.length; i += 2) {

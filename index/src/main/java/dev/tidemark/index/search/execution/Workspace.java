@@ -4,7 +4,9 @@ import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,10 @@ public final class Workspace {
     final Pool<double[]> doubles = new Pool<>(() -> new double[BATCH_SIZE]);
     final Pool<WindowBitSet> bitSets = new Pool<>(WindowBitSet::new);
 
-    final RowBatch rowBatch = new RowBatch();
+    /** The methods that this thread has used, by which a test shows that it covers them all. */
+    public final Set<AccessMethod> usedMethods = EnumSet.noneOf(AccessMethod.class);
+
+    final RowBatch rowBatch = new RowBatch(usedMethods);
 
     /** One bit for each row of a batch. */
     final long[] matchBits = new long[BATCH_SIZE / Long.SIZE];
