@@ -6,7 +6,11 @@ set -euo pipefail
 source_directory=$(dirname "$0")
 work_directory=$(mktemp -d "$3.XXXXXX")
 trap 'rm -rf "$work_directory"' EXIT
-"$JAVA_HOME/bin/javac" -proc:none -cp "$2" -d "$work_directory/classes" "$source_directory"/*.java "$source_directory/$1"/*.java
+cp "$source_directory"/*.java "$source_directory/$1"/*.java "$work_directory"
+if [[ $1 == 0.3.0 ]]; then
+  sed -i -E 's/^import .*[.]Layouts;/import dev.tidemark.core.mapping.Layouts;/; /^import .*(SearchLimits|protocol)/d' "$work_directory"/*.java
+fi
+"$JAVA_HOME/bin/javac" -proc:none -cp "$2" -d "$work_directory/classes" "$work_directory"/*.java
 data_directory=$3
 if [[ $4 != load ]]; then
   data_directory=$work_directory/data

@@ -7,6 +7,7 @@ import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.*;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.StoredDocuments;
+import dev.tidemark.protocol.shard.*;
 import java.io.*;
 import java.util.List;
 import java.util.concurrent.*;

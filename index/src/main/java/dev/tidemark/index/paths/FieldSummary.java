@@ -75,16 +75,19 @@ record FieldSummary(String name, Type type, long minimum, long maximum, boolean 
         return switch (field.getDocValuesType()) {
             case SORTED_SET -> Type.ORDINAL;
             case NUMERIC -> Type.FIXED_NUMBER;
-            case SORTED_NUMERIC -> canBeAttribute(reader, field) ? Type.UPDATABLE_NUMBER : Type.FIXED_NUMBER;
+            // A boolean has terms, whose ordinals are its values.
+            case SORTED_NUMERIC ->
+                field.getIndexOptions() != IndexOptions.NONE
+                        ? Type.ORDINAL
+                        : canBeAttribute(reader, field) ? Type.UPDATABLE_NUMBER : Type.FIXED_NUMBER;
             default -> null;
         };
     }
 
-    /** Excludes geo points, booleans and the index sort. */
+    /** Excludes geo points and the index sort. */
     private static boolean canBeAttribute(LeafReader reader, FieldInfo field) {
         Sort sort = reader.getMetaData().sort();
         return field.getPointDimensionCount() < 2
-                && field.getIndexOptions() == IndexOptions.NONE
                 && (sort == null || Arrays.stream(sort.getSort()).noneMatch(key -> field.name.equals(key.getField())));
     }
 

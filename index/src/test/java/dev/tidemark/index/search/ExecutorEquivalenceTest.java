@@ -2,26 +2,14 @@ package dev.tidemark.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.Json;
 import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.paths.ForcedPaths;
 import dev.tidemark.index.paths.PathHandle;
-import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.SegmentCache;
-import dev.tidemark.index.search.execution.BatchScorer;
-import dev.tidemark.index.search.execution.QueryPlanner;
-import dev.tidemark.index.search.execution.Workspace;
-import dev.tidemark.index.search.sort.HitOrder;
-import dev.tidemark.index.search.sort.HitSelector;
-import dev.tidemark.index.search.sort.SortParser;
-import dev.tidemark.index.search.sort.TopHitsCollector;
 import dev.tidemark.index.segment.DerivedIndex;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.index.segment.TickChanges;
-import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
-import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.protocol.shard.ShardSearchResponse;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.index.paths.ForcedPaths;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.LiveSearcher;
@@ -20,10 +21,10 @@ import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.shard.ShardSearchResponse;
 import dev.tidemark.query.SearchDefinition;
 import dev.tidemark.query.aggregation.PartialAggregate;
-import dev.tidemark.query.aggregation.Statistics;
 import dev.tidemark.query.dsl.QueryParser;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,7 +40,7 @@ final class ExhaustiveSearch {
     private final Schema schema;
     private final SearchDefinition search;
     private final TopHitsCollector allHits;
-    private final List<byte[]> expectedKeys;
+    private final List<String> expectedKeys;
     private final List<byte[]> expectedJsons;
     private final List<String> expectedBuckets;
     long scoreCount;
@@ -59,7 +60,7 @@ final class ExhaustiveSearch {
         collectAllMatches(RandomShards.listSegments(views, disabledCache));
         expectedKeys = allHits.listCandidates().stream()
                 .limit(search.size() == 0 ? 0 : search.from() + search.size())
-                .map(candidate -> order.encodeKey(candidate.values()))
+                .map(candidate -> HexFormat.of().formatHex(order.encodeKey(candidate.values())))
                 .toList();
         expectedJsons = RandomShards.executeSearch(body, views, disabledCache, new AggregationCache(0))
                 .hitJsons();
@@ -72,7 +73,10 @@ final class ExhaustiveSearch {
 
     void checkResponse(ShardSearchResponse response, String label) {
         String description = label + ": " + body;
-        assertThat(response.hitKeys()).as(description).containsExactlyElementsOf(expectedKeys);
+        assertThat(response.hitKeys())
+                .as(description)
+                .map(HexFormat.of()::formatHex)
+                .containsExactlyElementsOf(expectedKeys);
         assertThat(response.hitCount())
                 .as(description)
                 .isBetween(
@@ -89,11 +93,7 @@ final class ExhaustiveSearch {
     static List<String> listBuckets(List<PartialAggregate> aggregates, int row) {
         return aggregates.stream()
                 .flatMap(aggregate -> aggregate.statistics().length > 0
-                        ? Stream.of(aggregate.counts()[row]
-                                + Arrays.toString(Arrays.copyOfRange(
-                                        aggregate.statistics(),
-                                        row * Statistics.LENGTH,
-                                        (row + 1) * Statistics.LENGTH)))
+                        ? Stream.of(formatMetric(aggregate, row))
                         : IntStream.range(
                                         aggregate.bucketOffsets()[row],
                                         aggregate.bucketOffsets()[row + 1])
@@ -103,6 +103,13 @@ final class ExhaustiveSearch {
                                         + "=" + aggregate.counts()[i] + listBuckets(aggregate.children(), i))
                                 .sorted())
                 .toList();
+    }
+
+    /** Formats the count, the minimum and the maximum. The parts of a compensated sum depend on the order of the values. */
+    private static String formatMetric(PartialAggregate metric, int row) {
+        int length = metric.statistics().length / metric.counts().length;
+        return metric.counts()[row]
+                + Arrays.toString(Arrays.copyOfRange(metric.statistics(), (row + 1) * length - 2, (row + 1) * length));
     }
 
     private void collectAllMatches(List<Segment> segments) throws IOException {

@@ -44,7 +44,7 @@ final class RandomSearches {
                         random.nextInt(6) == 0 ? pickElement(AGGREGATIONS) : "{}");
     }
 
-    private String createPage() {
+    String createPage() {
         String order = pickText("asc", "desc");
         int from = random.nextInt(8) == 0 ? 300 : 0;
         String distanceSort = "'sort': [{'_geo_distance': {'location': '%s', 'unit': 'km', 'order': '%s'}}]"
@@ -99,7 +99,7 @@ final class RandomSearches {
         };
     }
 
-    private String createFunction() {
+    String createFunction() {
         String function = pickText(
                 "",
                 "'%s': {'created': {'origin': %d, 'scale': '300ms'}}, "
@@ -116,7 +116,7 @@ final class RandomSearches {
                         pickText("1", "0.5", "3", "0"));
     }
 
-    private String createTextQuery() {
+    String createTextQuery() {
         String field = pickText("title", "description");
         String words = createWords(1 + random.nextInt(4));
         String option = pickText(
@@ -135,7 +135,7 @@ final class RandomSearches {
         };
     }
 
-    private String createFilter() {
+    String createFilter() {
         int price = random.nextInt(105) - 5;
         int created = 9900 + random.nextInt(2100);
         return switch (random.nextInt(14)) {

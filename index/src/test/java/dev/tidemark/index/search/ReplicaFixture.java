@@ -7,6 +7,7 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
+import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.CachedShard;

@@ -3,6 +3,8 @@ package dev.tidemark.index.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.index.paths.AccessPathManager;
+import dev.tidemark.index.paths.ForcedPaths;
 import dev.tidemark.index.paths.PathKey;
 import dev.tidemark.index.search.execution.AccessMethod;
 import dev.tidemark.index.search.execution.Workspace;
