@@ -61,12 +61,7 @@ class ShardEquivalenceTest {
             addReplica(directory, listings, UNLIMITED_BYTES, UNLIMITED_BYTES, _ -> true);
             addReplica(directory, listings, 0, 0, _ -> true);
             // Its earlier ticks expire at once.
-            addReplica(
-                    directory,
-                    listings,
-                    UNLIMITED_BYTES,
-                    0,
-                    path -> random.nextInt(path.copyFieldName() == null ? 2 : 6) == 0);
+            addReplica(directory, listings, UNLIMITED_BYTES, 0, path -> isForcedAtRandom(path, random));
             runRounds(random, listings);
         } finally {
             heldTicks.forEach(HeldTick::closeViews);
@@ -74,6 +69,14 @@ class ShardEquivalenceTest {
         }
         assertThat(replicas).flatExtracting(replica -> replica.failures).isEmpty();
         assertThat(usedMethods).containsExactly(AccessMethod.values());
+    }
+
+    /** One keyword is always packed and never grouped, so that its postings lead through the table. */
+    private static boolean isForcedAtRandom(PathKey path, Random random) {
+        if (path.kind() == PathKey.Kind.COPY_COLUMN) {
+            return random.nextInt(6) == 0;
+        }
+        return path.fieldName().equals("brand") ? path.kind() == PathKey.Kind.FIELD : random.nextBoolean();
     }
 
     private void addReplica(
