@@ -57,6 +57,8 @@ public final class ShardBenchmark {
             failure.printStackTrace();
             Runtime.getRuntime().halt(1);
         });
+        // As on a node whose files are in the page cache.
+        IntStream.range(0, 20).forEach(_ -> PageLoader.observeDiskReads(OptionalLong.of(0)));
         ShardBenchmark benchmark = new ShardBenchmark(Path.of(arguments[1]));
         boolean loads = arguments[0].equals("load");
         List<Thread> writers = benchmark.shards.stream()
@@ -75,7 +77,7 @@ public final class ShardBenchmark {
     /** Each pass has other requests. The measured passes have the same ones in every run. */
     void measureSource(String source) throws Exception {
         SearchGenerator generator = new SearchGenerator(LISTINGS);
-        long endNanos = System.nanoTime() + Integer.getInteger("warmUpSeconds", 25) * 1_000_000_000L;
+        long endNanos = System.nanoTime() + Integer.getInteger("warmUpSeconds", 40) * 1_000_000_000L;
         for (int seed = 1000; System.nanoTime() < endNanos; seed++) {
             measurePass(createRequests(source, generator, seed, 1000));
             if (seed < 1005) {
