@@ -100,6 +100,7 @@ public final class MemoryTerms extends Terms {
         private final BytesRef term = new BytesRef();
         private final @Nullable IntFunction<LongsRef> sortedOccurrences =
                 order.isSorted() ? index.sortOccurrences(order) : null;
+        private final @Nullable IntFunction<BytesRef> sortedTerms = order.isSorted() ? terms.copySortedTerms() : null;
         private int termId = TermTable.ABSENT;
 
         /** The ordinal of the last term that was reached by its ordinal. */
@@ -149,7 +150,7 @@ public final class MemoryTerms extends Terms {
 
         @Override
         public BytesRef term() {
-            return terms.getTerm(termId, term);
+            return sortedTerms == null ? terms.getTerm(termId, term) : sortedTerms.apply((int) ord());
         }
 
         @Override

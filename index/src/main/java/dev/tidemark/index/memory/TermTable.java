@@ -3,6 +3,7 @@ package dev.tidemark.index.memory;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
@@ -226,6 +227,27 @@ final class TermTable {
                 sortedIds = result;
             }
             return result;
+        }
+
+        /**
+         * Returns the terms by their index in {@link #getSortedIds}, from a copy in that order. The cache misses of its two
+         * loops overlap; those of a flush that reads one term at a time do not.
+         */
+        IntFunction<BytesRef> copySortedTerms() {
+            int[] ids = getSortedIds();
+            int[] starts = new int[termCount];
+            int[] sortedOffsets = new int[termCount + 1];
+            for (int ordinal = 0; ordinal < termCount; ordinal++) {
+                starts[ordinal] = offsets[ids[ordinal]];
+                sortedOffsets[ordinal + 1] = sortedOffsets[ordinal] + offsets[ids[ordinal] + 1] - starts[ordinal];
+            }
+            byte[] sortedBytes = new byte[sortedOffsets[termCount]];
+            for (int ordinal = 0; ordinal < termCount; ordinal++) {
+                int offset = sortedOffsets[ordinal];
+                System.arraycopy(bytes, starts[ordinal], sortedBytes, offset, sortedOffsets[ordinal + 1] - offset);
+            }
+            return ordinal -> new BytesRef(
+                    sortedBytes, sortedOffsets[ordinal], sortedOffsets[ordinal + 1] - sortedOffsets[ordinal]);
         }
 
         /** Returns, for each term id, its index in {@link #getSortedIds}. */
