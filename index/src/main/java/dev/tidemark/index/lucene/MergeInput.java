@@ -1,6 +1,8 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.index.memory.TermSorter;
+import dev.tidemark.index.postings.MappedPostings;
+import dev.tidemark.index.postings.MappedPostingsEnum;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.index.PostingsEnum;
@@ -33,7 +35,7 @@ final class MergeInput {
     private final int[] docIds = new int[BATCH_DOC_COUNT];
     private final int[] frequencies = new int[BATCH_DOC_COUNT];
     private final int[] positionStarts = new int[BATCH_DOC_COUNT];
-    private int[] positions = new int[0];
+    private int[] positions = new int[BATCH_POSITION_COUNT];
     private int batchDocCount;
     private int docIndex;
 
@@ -90,6 +92,10 @@ final class MergeInput {
 
     /** Returns the count of documents, deleted ones included. */
     private int decodeBatch(PostingsEnum source) throws IOException {
+        if (source instanceof MappedPostingsEnum mapped
+                && mapped.getMaxFrequency() <= BATCH_POSITION_COUNT / MappedPostings.BLOCK_SIZE) {
+            return decodeBlock(mapped);
+        }
         int maxDocCount = Math.min(undecodedDocCount, BATCH_DOC_COUNT);
         int docCount = 0;
         int positionCount = 0;
@@ -106,6 +112,17 @@ final class MergeInput {
                     positions[positionCount++] = source.nextPosition();
                 }
             }
+        }
+        undecodedDocCount -= docCount;
+        return docCount;
+    }
+
+    private int decodeBlock(MappedPostingsEnum source) throws IOException {
+        int docCount = source.readBlock(docIds, frequencies, positions);
+        int positionCount = 0;
+        for (int index = 0; index < docCount; index++) {
+            positionStarts[index] = positionCount;
+            positionCount += frequencies[index];
         }
         undecodedDocCount -= docCount;
         return docCount;

@@ -182,6 +182,19 @@ public final class MappedPostings {
         return encodeImpact((code >>> normBits) + 1, header.minNorm() + (code & ((1 << normBits) - 1)));
     }
 
+    /** Reads the frequencies of {@code count} postings from {@code fromIndex}, and returns their sum, which must fit an int. */
+    int readFrequencies(int fromIndex, int count, int[] frequencies) throws IOException {
+        long bitOffset = impactsOffset * Byte.SIZE + (long) fromIndex * impactBits;
+        impactVerifier.verifyBytes(bitOffset >>> 3, ((bitOffset + (count - 1L) * impactBits) >>> 3) + Long.BYTES);
+        int sum = 0;
+        for (int i = 0; i < count; i++, bitOffset += impactBits) {
+            int code = BitWriter.extractBits(memory.get(LONG_LAYOUT, bitOffset >>> 3), bitOffset, impactBits);
+            frequencies[i] = (code >>> header.normBits()) + 1;
+            sum += frequencies[i];
+        }
+        return sum;
+    }
+
     /** Returns an impact that scores at least as much as each of the list's. */
     public int getMaxImpact() {
         return encodeImpact(header.maxFrequency(), header.minNorm());

@@ -10,7 +10,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Lucene's cursor over a {@link MappedPostings}, for merges, phrases and Lucene's own scorers. Not thread-safe. */
-final class MappedPostingsEnum extends ImpactsEnum {
+public final class MappedPostingsEnum extends ImpactsEnum {
     /** Few doc ids are decoded after a skip, since another skip usually follows. */
     private static final int DOC_COUNT_AFTER_SKIP = 8;
 
@@ -36,6 +36,37 @@ final class MappedPostingsEnum extends ImpactsEnum {
         docIds = postings.getDocIds();
         positions = postings.openPositions();
         buffer = new int[Math.min(2 * BLOCK_SIZE, postings.getDocFreq())];
+    }
+
+    /** Returns the highest frequency in the list. */
+    public int getMaxFrequency() {
+        return MappedPostings.decodeFrequency(postings.getMaxImpact());
+    }
+
+    /**
+     * Reads the next block, which must exist, and returns its count of postings. No other method may have moved this
+     * cursor. {@code blockPositions} receives the positions of one posting after another, if the field has any.
+     */
+    public int readBlock(int[] blockDocIds, int[] frequencies, int[] blockPositions) throws IOException {
+        int startIndex = index + 1;
+        int count = Math.min(BLOCK_SIZE, postings.getDocFreq() - startIndex);
+        docIds.readDocIds(startIndex, count, docId + 1, blockDocIds);
+        index += count;
+        docId = blockDocIds[count - 1];
+        int positionCount = postings.readFrequencies(startIndex, count, frequencies);
+        if (positions != null) {
+            int bitCount = postings.readPositionBits(startIndex / BLOCK_SIZE);
+            long bitOffset = postings.readPositionOffset(startIndex / BLOCK_SIZE) * Byte.SIZE;
+            int positionsPerWord = (Long.SIZE - Byte.SIZE) / Math.max(1, bitCount);
+            for (int i = 0; i < positionCount; bitOffset += (long) positionsPerWord * bitCount) {
+                long word = positions.readLong(bitOffset >>> 3) >>> (bitOffset & 7);
+                for (int end = Math.min(positionCount, i + positionsPerWord); i < end; i++) {
+                    blockPositions[i] = BitWriter.extractBits(word, 0, bitCount);
+                    word >>>= bitCount;
+                }
+            }
+        }
+        return count;
     }
 
     @Override
