@@ -5,6 +5,9 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.search.cache.CachedShard;
+import dev.tidemark.index.segment.SegmentState;
+import dev.tidemark.index.updates.UpdateTable;
+import dev.tidemark.index.updates.UpdateTables;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.protocol.shard.PointInTimeRequest;
@@ -150,8 +153,7 @@ final class PinnedViews {
         if (!copying && computeHeapBytes(candidates) > limits.targetBytes()) {
             candidates.stream()
                     .flatMap(point -> point.views.values().stream())
-                    .filter(view -> !view.copyFailed
-                            && view.streamMemorySegments().findAny().isPresent())
+                    .filter(view -> !view.copyFailed && view.hasCopyableHeap())
                     .findFirst()
                     .map(SharedView::addReference)
                     .ifPresent(view -> {
@@ -197,7 +199,7 @@ final class PinnedViews {
         }
     }
 
-    /** Counts the memory segments and the sets of live documents, each once. */
+    /** Counts the memory segments, the update tables and the sets of live documents, each once. */
     private static long computeHeapBytes(List<Point> counted) {
         List<SharedView> views =
                 counted.stream().flatMap(point -> point.views.values().stream()).toList();
@@ -205,6 +207,12 @@ final class PinnedViews {
                         .flatMap(SharedView::streamMemorySegments)
                         .distinct()
                         .mapToLong(LongSupplier::getAsLong)
+                        .sum()
+                + views.stream()
+                        .flatMap(SharedView::streamUpdates)
+                        .flatMap(updates -> updates.getTables().stream())
+                        .distinct()
+                        .mapToLong(UpdateTable::getHeapBytes)
                         .sum()
                 + views.stream()
                         .flatMap(SharedView::streamLeaves)
@@ -254,6 +262,17 @@ final class PinnedViews {
 
         Stream<LeafReader> streamLeaves() {
             return getSearcher().getLeafContexts().stream().map(LeafReaderContext::reader);
+        }
+
+        boolean hasCopyableHeap() {
+            return streamMemorySegments().findAny().isPresent()
+                    || streamUpdates().anyMatch(UpdateTables::isSpillable);
+        }
+
+        Stream<UpdateTables> streamUpdates() {
+            return streamLeaves()
+                    .map(leaf -> UpdateTables.resolveTables(
+                            SegmentState.resolveState(leaf).getUpdates()));
         }
 
         /** Returns the {@link MemoryReader#getSegmentBytes} of each. A memory segment grows after a point has opened it. */

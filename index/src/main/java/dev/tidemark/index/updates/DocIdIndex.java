@@ -21,12 +21,19 @@ sealed interface DocIdIndex {
     /** Returns the lowest doc id that is at least {@code target}, or {@code NO_MORE_DOCS}. */
     int findNextDocId(int target);
 
+    long getHeapBytes();
+
     /** Sorted doc ids. */
     final class Sparse implements DocIdIndex {
         private final int[] docIds;
 
         private Sparse(int[] docIds) {
             this.docIds = docIds;
+        }
+
+        @Override
+        public long getHeapBytes() {
+            return (long) docIds.length * Integer.BYTES;
         }
 
         @Override
@@ -62,6 +69,11 @@ sealed interface DocIdIndex {
             for (int i = 1; i < words.length; i++) {
                 wordRanks[i] = wordRanks[i - 1] + Long.bitCount(words[i - 1]);
             }
+        }
+
+        @Override
+        public long getHeapBytes() {
+            return (long) wordRanks.length * (Long.BYTES + Integer.BYTES);
         }
 
         @Override

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -26,8 +27,8 @@ public final class UpdateFiles {
     private static final String FORMAT_NAME = "TidemarkUpdates";
     private static final int FORMAT_VERSION = 1;
 
-    /** The entries of a new segment stay on the heap up to this size. */
-    private static final long MIN_FILE_BYTES = 32 << 10;
+    /** The entries of a new segment or a point in time stay on the heap up to this size. */
+    static final long MIN_FILE_BYTES = 32 << 10;
 
     /** Learns of each file that is mapped. */
     public interface Listener {
@@ -66,6 +67,22 @@ public final class UpdateFiles {
         }
         return new UpdateTables(
                 List.of(inputBytes < MIN_FILE_BYTES ? UpdateTable.writeToHeap(merge::writeTable) : createFile(merge)));
+    }
+
+    /** Returns {@code updates} with its heap tables in a file, if it {@link UpdateTables#isSpillable}. The caller releases the result. */
+    public UpdateTables spillTables(UpdateTables updates) throws IOException {
+        if (!updates.isSpillable()) {
+            updates.acquireFiles();
+            return updates;
+        }
+        List<UpdateTable> tables = updates.getTables();
+        List<UpdateTable> olderFiles =
+                tables.stream().takeWhile(table -> !table.isOnHeap()).toList();
+        UpdateTable newFile =
+                createFile(TableMerge.createCompaction(tables.subList(olderFiles.size(), tables.size()), null));
+        new UpdateTables(olderFiles).acquireFiles();
+        return new UpdateTables(
+                Stream.concat(olderFiles.stream(), Stream.of(newFile)).toList());
     }
 
     /**

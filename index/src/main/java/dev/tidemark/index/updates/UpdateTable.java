@@ -73,6 +73,13 @@ public final class UpdateTable {
         return index.blockOffsets()[index.blockOffsets().length - 1];
     }
 
+    /** Includes the index, which a table in a file has on the heap too. */
+    public long getHeapBytes() {
+        return index.docIds().getHeapBytes()
+                + (long) index.blockOffsets().length * Long.BYTES
+                + (isOnHeap() ? getByteCount() : 0);
+    }
+
     List<UpdatedField> getFields() {
         return index.fields();
     }

@@ -73,6 +73,15 @@ public final class UpdateTables implements SegmentUpdates {
                 .toList();
     }
 
+    /** Returns whether the entries on the heap are worth a file. */
+    public boolean isSpillable() {
+        return tables.stream()
+                        .filter(UpdateTable::isOnHeap)
+                        .mapToLong(UpdateTable::getByteCount)
+                        .sum()
+                >= UpdateFiles.MIN_FILE_BYTES;
+    }
+
     /** Returns a copy on the heap. {@code docMap} may reorder the doc ids, and returns -1 to omit one. */
     public UpdateTables reorderDocuments(IntUnaryOperator docMap) throws IOException {
         IntObjectHashMap<IndexedUpdate> updates = new IntObjectHashMap<>();

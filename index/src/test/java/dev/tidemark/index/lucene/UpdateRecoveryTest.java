@@ -9,6 +9,7 @@ import dev.tidemark.index.store.MissingContentException;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.index.updates.UpdateTables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +123,29 @@ class UpdateRecoveryTest extends UpdatedShardFixture {
                     assertCurrentDocuments(writer);
                 }
                 DocumentModel.assertDocuments(copy, expectedDocuments);
+            }
+        }
+    }
+
+    @Test
+    void copyOfAPointInTimeHasItsUpdatesInFiles() throws IOException {
+        try (ShardWriter writer = storage.openWriter(null)) {
+            for (ShardWriter.Mode mode : List.of(ShardWriter.Mode.BACKFILL, ShardWriter.Mode.LIVE)) {
+                for (int i = 0; i < 2000; i++) {
+                    writer.applyRecord(model.createPut(mode + "-" + i), mode);
+                    writer.applyRecord(model.createUpdate(mode + "-" + i, List.of("views")), mode);
+                }
+                assertCurrentDocuments(writer);
+            }
+            try (LuceneSnapshot snapshot = (LuceneSnapshot) writer.openSnapshot();
+                    LuceneSnapshot copy =
+                            node.copySnapshotToDisk(DocumentModel.SHARD, DocumentModel.LAYOUT, snapshot)) {
+                assertThat(snapshot.getLeaves())
+                        .hasSize(2)
+                        .map(LuceneSnapshot::getUpdates)
+                        .allMatch(UpdateTables::isSpillable);
+                assertThat(copy.getLeaves()).map(LuceneSnapshot::getUpdates).noneMatch(UpdateTables::isSpillable);
+                DocumentModel.assertDocuments(copy, model.copyDocuments());
             }
         }
     }

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.AttributePatch;
+import dev.tidemark.core.record.AttributeValue;
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.memory.MemoryReader;
@@ -182,6 +186,31 @@ class PinnedViewsTest implements ShardViews {
                         .isEqualTo(seqNo);
             }
         }
+    }
+
+    @Test
+    void copiesUpdatesThatOutgrowTheLimitToDisk() throws IOException {
+        List<DocumentRecord> updates = new ArrayList<>();
+        for (int i = 1; i <= 5000; i++) {
+            writer.applyRecord(
+                    new Put(i, 1, "id" + i, 1, "{\"note\":0}".getBytes(StandardCharsets.UTF_8)),
+                    ShardWriter.Mode.BACKFILL);
+            AttributeValue note = new AttributeValue("note", 0, "1".repeat(60).getBytes(StandardCharsets.UTF_8));
+            updates.add(new DocumentRecord.Update(
+                    5000 + i, 1, "id" + i, 2, ExternalVersion.NONE, i, new AttributePatch(List.of(note))));
+        }
+        writer.openSnapshot().close();
+        for (DocumentRecord update : updates) {
+            writer.applyRecord(update, ShardWriter.Mode.LIVE);
+        }
+        List<Runnable> copyTasks = new ArrayList<>();
+        copyExecutor = copyTasks::add;
+        openPoint(1);
+        advanceClock(PinnedViews.EXPIRY_INTERVAL);
+        assertThat(copyTasks).hasSize(1);
+        copyTasks.removeFirst().run();
+        advanceClock(PinnedViews.EXPIRY_INTERVAL);
+        assertThat(copyTasks).isEmpty();
     }
 
     /** A suspended flush can hold the monitor of the writer, and only the event loop, which expires points, resumes it. */
