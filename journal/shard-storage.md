@@ -1,7 +1,7 @@
 # The shard: immutable content, update files and derived rows
 
-2027-01-09. **Decision:** a shard has three layers, and each is correct without those below it in this table. This is a design, and is not built.
-Its measured parts are [ordered-copies.md](ordered-copies.md) and [mapped-postings.md](mapped-postings.md). Thresholds without a source are starting values.
+2027-01-09. **Decision:** a shard has three layers, and each is correct without those below it in this table.
+Sections 1 to 3 describe what was built. Sections 4 to 10 are the plan, from which the measured parts deviate where they say so: [update-tables.md](update-tables.md), [ordered-copies.md](ordered-copies.md) and [mapped-postings.md](mapped-postings.md). Thresholds without a source are starting values.
 
 | layer | holds | is stored in | serves |
 | --- | --- | --- | --- |
@@ -39,9 +39,9 @@ A patch is **cumulative**: it has every field changed since `contentSeqNo`, also
 position, and only the last update counts. Home sends one only under cluster version 0.4, for at most 16 fields, and only if each is an attribute, or is not
 indexed at all, in every generation. The log carries it as an `Update`; see [small-records.md](small-records.md).
 
-`BufferedIndex.applyRecord` finds an update's document by its id term, checks its `contentSeqNo`, encodes the literals, reads the old values, and appends an entry.
+`BufferedIndex.applyRecord` finds an update's document by its id term, checks its `contentSeqNo`, encodes the literals, reads the old values, and adds an entry.
 **If a field is indexed but is no attribute here, does not parse, or has not exactly one value, it indexes the patched source under the same `contentSeqNo`.**
-That covers unindexed documents, and keeps home's rule out of the replica's correctness. A missing document or another `contentSeqNo` fails the replica as corrupt.
+That covers unindexed documents, and keeps home's rule out of the replica's correctness. A missing document or another `contentSeqNo` discards the replica, which is then restored from a peer or from home.
 A `Put` whose two positions differ is indexed, and gets an entry with an empty patch.
 
 ## 2. Files
@@ -50,40 +50,38 @@ A `Put` whose two positions differ is indexed, and gets an entry with an empty p
 | --- | --- |
 | Postings | `MappedPostingsFormat` for text and keyword fields, through Lucene's per-field formats. `_id` keeps Lucene's. The codec stays `Lucene104`. |
 | Doc values, points, norms, `*.len`, `_source` | Unchanged. **The stored `_seq_no` is the content position,** in the index sort and the source's checksum too. Old segments already satisfy that. |
-| `updates-ID`, with a random id | A header with the segment's id; entries by doc id; a bitmap word and its rank per 64 documents, or sorted doc ids if under 1 in 32 is updated; monotonic entry offsets; the field names, each with the minimum and maximum of its values; a footer. |
+| `updates-ID`, with a random id | A header with that id; the field names, each with bounds of its values; the entries by doc id; a footer. Its index is derived when it is opened. |
 | An entry | `seq_no`, version, external version; per field its number, `valueIndex`, encoded value and literal |
-| `buffered.updates`, in a commit | The tick's buffered entries, by segment name and doc id |
 | `buffered.records`, version 2 | Adds `contentSeqNo`. Its sources are patched. |
-| `segments_N` | Its user data lists each segment's update files, oldest first. `OutdatedDocuments.markCommit` must stop replacing that map. |
+| `segments_N` | Its user data lists each segment's update files, oldest first. |
 | `index/access-profile` | A state file with each index's credits (section 5). It may be lost. |
 
 New formats are written only under cluster version 0.4, with `commit.state` version 3, since a 0.3.0 peer may copy any earlier commit. Update files are read through
-`VerifyingDirectory`, and count in `MappingBudget` and `DiskBudget`. **Old segments** take updates and get rows unchanged. Their postings run on `IteratorMatcher` until a merge rewrites them.
+`VerifyingDirectory`, and count in `MappingBudget`; `DiskBudget` limits their compactions. **Old segments** take updates and get rows unchanged. Their postings run on `IteratorMatcher` until a merge rewrites them.
 
 ## 3. The write side
 
-- **Buffer.** Each `MutableSegment` has an append-only `UpdateBuffer`. An entry links to its document's previous one, and a hash table has the last. A tick records the length,
-  and a reader follows the links to below it. Updates of one document within a tick link past each other, so a chain has one step per tick. Its bytes count in `getBufferedBytes`.
-- **Flush.** The flush thread writes each frozen buffer as one file. The set of files changes only in `awaitFlush`, and the base reader holds a reference to each.
-- **Compaction.** A maintenance task merges a file with the next once it is under four times as large, and drops deleted documents. A flush never waits for it.
-- **Commit.** It links the tick's update files, and writes `buffered.updates`. Recovery and replay to a point need nothing else.
+- **Tables.** Each `MutableSegment` has an `UpdateStore`. A tick's entries become one immutable, sorted table on the heap. A table is merged with the newer ones once it is under four times as large as they are together.
+- **Spills.** Once a shard's heap tables exceed a sixteenth of its buffer, at most 4 MB, a thread writes those of the largest segment as one file. Flushes are not involved. Each snapshot holds a reference to its files.
+- **Compaction.** A maintenance task merges files by the same rule. Every merge drops deleted documents.
+- **Commit.** It links the tick's update files, and writes each segment's heap tables as one more. Recovery and replay to a point need nothing else.
 - **Peer copies, scrubs.** `CommitFiles.listFiles` includes the new files, and `openWriter` links them.
 - **Local rebuilds, `verify`, gets.** They read patched puts from the tick's reader. `DocumentDigest` adds `contentSeqNo` where it differs from `seq_no`.
 - **Backfill, with small records.** Beyond the requested range an update is skipped, as a put is. Inside it, `BackfillWriter` keeps each id's last update apart from
-  `recentSeqNos`, and applies it once the document is there with that `contentSeqNo` and a lower `seq_no`. Model this first.
+  `recentSeqNos`, applies it at once if the shard has its content, and merges it into the chunk's older put. `models/backfill.pml` checks this.
 
 ### Merges during updates
 
 A flush or merge reads only content, and yields a `SegmentSuccessor`: the new `DiskSegment`, its inputs, and their doc maps. The codec passes `MergeState.docMaps` out through
-the scoped value of `MergedLengths`; a flush has `DocumentOrder`.
+`MergeScope`; a flush has `DocumentOrder`.
 
-1. In the warmer, it calls `subscribeChanges` on each input. That returns the newest state, and queues all later `TickChanges`.
-2. It writes those states' entries through the doc maps into one update file, applies their deletions, and builds the derived indexes.
-3. `catchUp` applies the queues by the ordinary `applyUpdate` and `markDeleted`, until at most two ticks remain. It writes its buffer to a file whenever that is full.
-4. The merge ends, and makes a flush due at once. The flush thread calls `catchUp` again. `awaitFlush` publishes the inputs' last changes, applies the rest, and adopts the segment.
+1. In the warmer, it calls `subscribeChanges` on each input. That returns the newest live bits and tables, and a `ChangeQueue` of each later tick's deletions and table.
+2. It merges those tables through the doc maps into one, maps the live bits, and builds the id filter and the derived indexes.
+3. It applies the queues, twice, by the ordinary `tryApplyUpdate` and `markDeleted`.
+4. The merge ends, and the next tick starts a flush without changes, which opens a reader and applies the queues again. `awaitFlush` publishes the inputs' last changes, applies the rest, and adopts the segment.
 
-This replaces `repeatDeletions`. **The policy selects only adopted segments,** so a successor never has one of its own; each flush calls `maybeMerge`. A backfill publishes states
-at each flush. An aborted merge closes its subscriptions and deletes its files. A queue of over a million changes drops the derived indexes that are being built, which then follow the adoption.
+**The policy selects only adopted segments,** so a successor never has one of its own; each adoption calls `maybeMerge`. States are also published every 8,192 records, which covers a backfill.
+The next flush discards the successor of an aborted merge. Lucene learns deletions by doc id alone, and only so that merges omit those documents.
 
 ## 4. The read side
 
