@@ -1,5 +1,9 @@
 package dev.tidemark.rig.workload;
 
+import dev.tidemark.index.paths.AccessPathManager;
+import dev.tidemark.index.paths.PathKey;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.ArrayDeque;
@@ -93,6 +97,7 @@ public final class WriteCost {
         body.withObject("/mappings/properties/description").remove("analyzer");
         body.withObject("/mappings/properties/views").put("type", "integer");
         LuceneNodeStorage node = new LuceneNodeStorage(Path.of(arguments[0]), IndexMetrics.registerMeters(new SimpleMeterRegistry()));
+        addAccessPaths(node);
         Runnable printTaskCosts = measureTasks(node);
         try (ShardStorage storage = node.openShard(new ShardId(1, 1, 0), Layouts.parseLayout(body, null, Settings.DEFAULTS), Throwable::printStackTrace)) {
             List<Commit> commits = storage.loadCommits();
@@ -104,6 +109,19 @@ public final class WriteCost {
             }
             printTaskCosts.run();
         }
+    }
+
+    /** Forces the paths of the marketplace mix, and those of searches by {@code views}. */
+    private static void addAccessPaths(LuceneNodeStorage node) {
+        ScheduledExecutorService executor = Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("paths").daemon().factory());
+        AccessPathManager manager = new AccessPathManager(new AccessPathManager.Limits(4L << 30, 300 << 20), executor, System::nanoTime, (_, failure) -> failure.printStackTrace());
+        List<PathKey> paths = new ArrayList<>();
+        Stream.of("category", "brand", "condition", "seller", "price", "created", "location", "views").forEach(name -> paths.add(new PathKey(PathKey.Kind.FIELD, name)));
+        Stream.of("category", "brand", "location").forEach(name -> paths.add(new PathKey(PathKey.Kind.GROUPED, name)));
+        Stream.of("price", "views").forEach(name -> paths.add(new PathKey(PathKey.Kind.ORDERED, name)));
+        manager.addCredits(paths.stream().map(path -> new AccessPathManager.PathCredit(1, path, 1e18)).toList());
+        executor.scheduleWithFixedDelay(manager::runMaintenance, 250, 250, TimeUnit.MILLISECONDS);
+        node.addDerivedIndex(manager);
     }
 
     /** The result prints the CPU time per document that the finished flushes and merges have written. */

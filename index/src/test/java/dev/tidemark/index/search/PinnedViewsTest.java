@@ -33,6 +33,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.IndexReader;
@@ -190,14 +192,19 @@ class PinnedViewsTest implements ShardViews {
 
     @Test
     void copiesUpdatesThatOutgrowTheLimitToDisk() throws IOException {
+        List<AttributeValue> values = IntStream.range(0, AttributePatch.MAX_FIELD_COUNT)
+                .mapToObj(index ->
+                        new AttributeValue("note" + index, index, "1".repeat(60).getBytes(StandardCharsets.UTF_8)))
+                .toList();
+        byte[] source = values.stream()
+                .map(value -> "\"" + value.fieldName() + "\":0")
+                .collect(Collectors.joining(",", "{", "}"))
+                .getBytes(StandardCharsets.UTF_8);
         List<DocumentRecord> updates = new ArrayList<>();
         for (int i = 1; i <= 5000; i++) {
-            writer.applyRecord(
-                    new Put(i, 1, "id" + i, 1, "{\"note\":0}".getBytes(StandardCharsets.UTF_8)),
-                    ShardWriter.Mode.BACKFILL);
-            AttributeValue note = new AttributeValue("note", 0, "1".repeat(60).getBytes(StandardCharsets.UTF_8));
+            writer.applyRecord(new Put(i, 1, "id" + i, 1, source), ShardWriter.Mode.BACKFILL);
             updates.add(new DocumentRecord.Update(
-                    5000 + i, 1, "id" + i, 2, ExternalVersion.NONE, i, new AttributePatch(List.of(note))));
+                    5000 + i, 1, "id" + i, 2, ExternalVersion.NONE, i, new AttributePatch(values)));
         }
         writer.openSnapshot().close();
         for (DocumentRecord update : updates) {
