@@ -1,5 +1,7 @@
 package dev.tidemark.rig.workload;
 
+import dev.tidemark.index.runtime.KernelStatistics;
+import dev.tidemark.index.lucene.PageLoader;
 import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.paths.PathKey;
 import java.util.concurrent.ScheduledExecutorService;
@@ -111,7 +113,7 @@ public final class WriteCost {
         }
     }
 
-    /** Forces the paths of the marketplace mix, and those of searches by {@code views}. */
+    /** Forces the paths of the marketplace mix, and those of searches by {@code views}. Starts the timers of an index node. */
     private static void addAccessPaths(LuceneNodeStorage node) {
         ScheduledExecutorService executor = Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("paths").daemon().factory());
         AccessPathManager manager = new AccessPathManager(new AccessPathManager.Limits(4L << 30, 300 << 20), executor, System::nanoTime, (_, failure) -> failure.printStackTrace());
@@ -121,6 +123,7 @@ public final class WriteCost {
         Stream.of("price", "views").forEach(name -> paths.add(new PathKey(PathKey.Kind.ORDERED, name)));
         manager.addCredits(paths.stream().map(path -> new AccessPathManager.PathCredit(1, path, 1e18)).toList());
         executor.scheduleWithFixedDelay(manager::runMaintenance, 250, 250, TimeUnit.MILLISECONDS);
+executor.scheduleWithFixedDelay(() -> PageLoader.observeDiskReads(KernelStatistics.readDiskReadBytes()), 0, PageLoader.SAMPLING_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         node.addDerivedIndex(manager);
     }
 

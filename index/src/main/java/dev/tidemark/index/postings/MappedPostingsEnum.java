@@ -55,16 +55,7 @@ public final class MappedPostingsEnum extends ImpactsEnum {
         docId = blockDocIds[count - 1];
         int positionCount = postings.readFrequencies(startIndex, count, frequencies);
         if (positions != null) {
-            int bitCount = postings.readPositionBits(startIndex / BLOCK_SIZE);
-            long bitOffset = postings.readPositionOffset(startIndex / BLOCK_SIZE) * Byte.SIZE;
-            int positionsPerWord = (Long.SIZE - Byte.SIZE) / Math.max(1, bitCount);
-            for (int i = 0; i < positionCount; bitOffset += (long) positionsPerWord * bitCount) {
-                long word = positions.readLong(bitOffset >>> 3) >>> (bitOffset & 7);
-                for (int end = Math.min(positionCount, i + positionsPerWord); i < end; i++) {
-                    blockPositions[i] = BitWriter.extractBits(word, 0, bitCount);
-                    word >>>= bitCount;
-                }
-            }
+            positions.readBlock(startIndex / BLOCK_SIZE, positionCount, blockPositions);
         }
         return count;
     }

@@ -39,6 +39,16 @@ public final class PositionCursor {
         return frequency;
     }
 
+    /** Reads all {@code count} positions of {@code block}, without moving this cursor. */
+    void readBlock(int block, int count, int[] positions) throws IOException {
+        int bitCount = postings.readPositionBits(block);
+        long offset = postings.readPositionOffset(block) * Byte.SIZE;
+        verifier.verifyBytes(offset >>> 3, ((offset + (long) count * bitCount) >>> 3) + 1);
+        for (int i = 0; i < count; i++, offset += bitCount) {
+            positions[i] = BitWriter.extractBits(memory.get(MappedFile.LONG_LAYOUT, offset >>> 3), offset, bitCount);
+        }
+    }
+
     public int readNextPosition() {
         int position =
                 BitWriter.extractBits(memory.get(MappedFile.LONG_LAYOUT, bitOffset >>> 3), bitOffset, positionBits);
