@@ -1,13 +1,15 @@
 import java.util.*;
+import java.util.function.*;
 import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.index.*;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.*;
 
-/** Runs Lucene's tiered policy on one of six shards of the standard workload. Merges take no time. */
+/** Runs a policy on one of six shards of the standard workload. Merges take no time. Three values select ShardMergePolicy. */
 public class MergePolicyCost implements MergePolicy.MergeContext {
-    static final int DOCUMENT_COUNT = 3_333_333, DOCUMENT_BYTES = 1_400, FLUSH_DOCUMENT_COUNT = 9_500;
-    static final long WRITE_COUNT = 16_000_000, UNMEASURED_WRITE_COUNT = 4_000_000;
+    static final int DOCUMENT_COUNT = Integer.getInteger("documents", 3_333_333), DOCUMENT_BYTES = 1_400, FLUSH_DOCUMENT_COUNT = 9_500;
+    static final boolean UPDATES_IN_PLACE = Boolean.getBoolean("updatesInPlace");
+    static final long WRITE_COUNT = DOCUMENT_COUNT * (UPDATES_IN_PLACE ? 48L : 24L) / 5, UNMEASURED_WRITE_COUNT = WRITE_COUNT / 4;
 
     static class Segment {
         int liveCount;
@@ -22,6 +24,12 @@ public class MergePolicyCost implements MergePolicy.MergeContext {
         System.out.println("tier floor deleted limit: merged documents per write, segments, GB");
         for (String argument : arguments) {
             double[] values = Arrays.stream(argument.split(",")).mapToDouble(Double::parseDouble).toArray();
+            if (values.length == 3) {
+                MergePolicy shardPolicy = createShardPolicy(values[0], (long) values[1] << 30, values[2] > 0);
+                System.out.println(argument + ": " + (values[2] == 0 ? new MergePolicyCost().simulateWrites(shardPolicy)
+                        : new MergePolicyCost().simulateBackfill(shardPolicy, (int) values[2])));
+                continue;
+            }
             var policy = new TieredMergePolicy().setSegmentsPerTier(values[0]).setFloorSegmentMB(values[1])
                     .setDeletesPctAllowed(values[2]).setMaxMergedSegmentMB(values[3]);
             System.out.println(argument + ": " + (values.length == 4 ? new MergePolicyCost().simulateWrites(policy)
@@ -29,7 +37,23 @@ public class MergePolicyCost implements MergePolicy.MergeContext {
         }
     }
 
-    String simulateWrites(TieredMergePolicy policy) throws Exception {
+    static MergePolicy createShardPolicy(double deletedPercent, long memoryBytes, boolean backfilling) throws Exception {
+        var budgetConstructor = Class.forName("dev.tidemark.index.lucene.DiskBudget").getDeclaredConstructors()[0];
+        var constructor = Class.forName("dev.tidemark.index.lucene.ShardMergePolicy").getDeclaredConstructors()[0];
+        budgetConstructor.setAccessible(true);
+        constructor.setAccessible(true);
+        LongSupplier diskBytes = () -> 1L << 40;
+        Object policy = constructor.newInstance(budgetConstructor.newInstance(1, diskBytes, diskBytes), memoryBytes,
+                (BooleanSupplier) () -> false, (Predicate<Object>) _ -> false);
+        for (var setting : Map.of("deletedPercent", deletedPercent, "backfilling", backfilling).entrySet()) {
+            var field = policy.getClass().getDeclaredField(setting.getKey());
+            field.setAccessible(true);
+            field.set(policy, setting.getValue());
+        }
+        return (MergePolicy) policy;
+    }
+
+    String simulateWrites(MergePolicy policy) throws Exception {
         var random = new SplittableRandom(1);
         Segment[] owners = new Segment[DOCUMENT_COUNT];
         Segment buffer = new Segment();
@@ -37,9 +61,9 @@ public class MergePolicyCost implements MergePolicy.MergeContext {
         for (long write = -DOCUMENT_COUNT; write < WRITE_COUNT; write++) {
             // A delete and the create that takes its rank are one uniform replacement. The rest is Zipf(0.9).
             double kind = random.nextDouble();
-            if (write >= 0 && kind < 0.15) continue;
+            if (write >= 0 && (kind < 0.15 || (UPDATES_IN_PLACE && kind >= 0.5))) continue;
             int rank = write < 0 ? (int) -write - 1 : kind < 0.3 ? random.nextInt(DOCUMENT_COUNT)
-                    : (int) ((Math.pow(1 + random.nextDouble() * 4.37, 10) - 1) / 6);
+                    : (int) ((Math.pow(1 + random.nextDouble() * 4.37, 10) - 1) * DOCUMENT_COUNT / 20e6);
             Segment owner = owners[rank];
             while (owner != null && owner.successor != null) owner = owner.successor;
             if (owner != null) owner.liveCount--;
@@ -60,7 +84,7 @@ public class MergePolicyCost implements MergePolicy.MergeContext {
     }
 
     /** Builds one of 12 shards, with one live write for every two documents. A fifth argument is the size of its flushes. */
-    String simulateBackfill(TieredMergePolicy policy, int flushDocumentCount) throws Exception {
+    String simulateBackfill(MergePolicy policy, int flushDocumentCount) throws Exception {
         var random = new SplittableRandom(1);
         Segment[] owners = new Segment[DOCUMENT_COUNT / 2];
         Segment buffer = new Segment();
@@ -88,7 +112,7 @@ public class MergePolicyCost implements MergePolicy.MergeContext {
                 (double) mergedCount / owners.length, infos.size(), (double) infos.totalMaxDoc() * DOCUMENT_BYTES / 1e9);
     }
 
-    long runMerges(TieredMergePolicy policy) throws Exception {
+    long runMerges(MergePolicy policy) throws Exception {
         var specification = policy.findMerges(MergeTrigger.FULL_FLUSH, infos, this);
         if (specification == null) return 0;
         long mergedCount = 0;

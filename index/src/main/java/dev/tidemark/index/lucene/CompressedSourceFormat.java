@@ -3,7 +3,9 @@ package dev.tidemark.index.lucene;
 import com.github.luben.zstd.ZstdDictDecompress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.stream.IntStream;
 import org.apache.lucene.codecs.DocValuesConsumer;
 import org.apache.lucene.codecs.DocValuesFormat;
 import org.apache.lucene.codecs.DocValuesProducer;
@@ -12,20 +14,28 @@ import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.EmptyDocValuesProducer;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FilterBinaryDocValues;
+import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SegmentWriteState;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binary doc values that are compressed one by one, with a zstd dictionary trained on their segment, so that a hit still
  * costs one read. Small segments are soon merged again, and are not compressed. See journal/source-compression.md.
  *
- * <p>The values are stored in Lucene's format, and the dictionary in an attribute of the segment.
+ * <p>The values are stored in Lucene's format, and the dictionary in an attribute of the segment. A merge keeps the
+ * dictionary of an input that has most of its documents, and copies that input's values without decompressing them.
  */
 public final class CompressedSourceFormat extends DocValuesFormat {
     private static final String DICTIONARY_ATTRIBUTE = "TidemarkSource.dictionary";
+    private static final String REUSE_COUNT_ATTRIBUTE = "TidemarkSource.reuseCount";
+
+    /** After this many merges that each replace a quarter of the documents, a tenth of those that trained a dictionary remain. */
+    private static final int MAX_REUSE_COUNT = 8;
+
     private static final int DEFAULT_MIN_DOC_COUNT = 100_000;
     private static final DocValuesFormat DELEGATE = new Lucene90DocValuesFormat();
 
@@ -57,16 +67,30 @@ public final class CompressedSourceFormat extends DocValuesFormat {
         return dictionary == null
                 ? delegate
                 : new DecompressingProducer(
-                        delegate, new ZstdDictDecompress(Base64.getDecoder().decode(dictionary)));
+                        delegate, new ZstdDictDecompress(Base64.getDecoder().decode(dictionary)), state.segmentInfo);
     }
 
-    private static BinaryDocValues transformValues(BinaryDocValues values, IOFunction<BytesRef, BytesRef> transform) {
-        return new FilterBinaryDocValues(values) {
-            @Override
-            public BytesRef binaryValue() throws IOException {
-                return transform.apply(in.binaryValue());
-            }
-        };
+    private static final class DecompressedValues extends FilterBinaryDocValues {
+        private final ZstdDictDecompress dictionary;
+        private final BytesRef buffer = new BytesRef();
+
+        /** The segment whose attributes have the dictionary. */
+        final SegmentInfo segment;
+
+        DecompressedValues(BinaryDocValues compressed, ZstdDictDecompress dictionary, SegmentInfo segment) {
+            super(compressed);
+            this.dictionary = dictionary;
+            this.segment = segment;
+        }
+
+        BinaryDocValues getCompressedValues() {
+            return in;
+        }
+
+        @Override
+        public BytesRef binaryValue() throws IOException {
+            return SourceCompressor.decompressValue(in.binaryValue(), dictionary, buffer);
+        }
     }
 
     private static final class CompressingConsumer extends DocValuesConsumer {
@@ -83,13 +107,71 @@ public final class CompressedSourceFormat extends DocValuesFormat {
             byte[] dictionary = SourceCompressor.trainDictionary(values.getBinary(field), segment.maxDoc());
             segment.putAttribute(DICTIONARY_ATTRIBUTE, Base64.getEncoder().encodeToString(dictionary));
             try (SourceCompressor compressor = new SourceCompressor(dictionary)) {
-                delegate.addBinaryField(field, new EmptyDocValuesProducer() {
-                    @Override
-                    public BinaryDocValues getBinary(FieldInfo requested) throws IOException {
-                        return transformValues(values.getBinary(requested), compressor::compressValue);
-                    }
-                });
+                delegate.addBinaryField(field, compressValues(values, compressor));
             }
+        }
+
+        @Override
+        public void mergeBinaryField(FieldInfo field, MergeState state) throws IOException {
+            SegmentInfo mainInput = findMainInput(field.name, state);
+            int reuseCount = mainInput == null
+                    ? 0
+                    : Integer.parseInt(mainInput.getAttributes().getOrDefault(REUSE_COUNT_ATTRIBUTE, "0")) + 1;
+            if (mainInput == null || reuseCount > MAX_REUSE_COUNT) {
+                super.mergeBinaryField(field, state);
+                return;
+            }
+            String dictionary = mainInput.getAttribute(DICTIONARY_ATTRIBUTE);
+            segment.putAttribute(DICTIONARY_ATTRIBUTE, dictionary);
+            segment.putAttribute(REUSE_COUNT_ATTRIBUTE, Integer.toString(reuseCount));
+            DocValuesProducer[] inputs = state.docValuesProducers.clone();
+            try (SourceCompressor compressor =
+                    new SourceCompressor(Base64.getDecoder().decode(dictionary))) {
+                Arrays.setAll(state.docValuesProducers, i -> compressValues(inputs[i], compressor));
+                delegate.mergeBinaryField(field, state);
+            } finally {
+                Arrays.setAll(state.docValuesProducers, i -> inputs[i]);
+            }
+        }
+
+        /** Returns the compressed input that has at least half of the result's documents, if any. */
+        private @Nullable SegmentInfo findMainInput(String fieldName, MergeState state) throws IOException {
+            for (int i = 0; i < state.maxDocs.length; i++) {
+                Bits liveDocs = state.liveDocs[i];
+                long liveCount = liveDocs == null
+                        ? state.maxDocs[i]
+                        : IntStream.range(0, state.maxDocs[i])
+                                .filter(liveDocs::get)
+                                .count();
+                if (2 * liveCount >= segment.maxDoc()
+                        && state.docValuesProducers[i].getBinary(state.fieldInfos[i].fieldInfo(fieldName))
+                                instanceof DecompressedValues values) {
+                    return values.segment;
+                }
+            }
+            return null;
+        }
+
+        /** Values that already have this segment's dictionary are passed on unchanged. */
+        private DocValuesProducer compressValues(DocValuesProducer input, SourceCompressor compressor) {
+            return new EmptyDocValuesProducer() {
+                @Override
+                public BinaryDocValues getBinary(FieldInfo field) throws IOException {
+                    BinaryDocValues values = input.getBinary(field);
+                    if (values instanceof DecompressedValues stored
+                            && stored.segment
+                                    .getAttribute(DICTIONARY_ATTRIBUTE)
+                                    .equals(segment.getAttribute(DICTIONARY_ATTRIBUTE))) {
+                        return stored.getCompressedValues();
+                    }
+                    return new FilterBinaryDocValues(values) {
+                        @Override
+                        public BytesRef binaryValue() throws IOException {
+                            return compressor.compressValue(in.binaryValue());
+                        }
+                    };
+                }
+            };
         }
 
         @Override
@@ -122,16 +204,17 @@ public final class CompressedSourceFormat extends DocValuesFormat {
         private final DocValuesProducer delegate;
         private final ZstdDictDecompress dictionary;
 
-        DecompressingProducer(DocValuesProducer delegate, ZstdDictDecompress dictionary) {
+        private final SegmentInfo segment;
+
+        DecompressingProducer(DocValuesProducer delegate, ZstdDictDecompress dictionary, SegmentInfo segment) {
+            this.segment = segment;
             this.delegate = delegate;
             this.dictionary = dictionary;
         }
 
         @Override
         public BinaryDocValues getBinary(FieldInfo field) throws IOException {
-            BytesRef buffer = new BytesRef();
-            return transformValues(
-                    delegate.getBinary(field), value -> SourceCompressor.decompressValue(value, dictionary, buffer));
+            return new DecompressedValues(delegate.getBinary(field), dictionary, segment);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord;
@@ -17,6 +18,7 @@ import dev.tidemark.mapping.Schema;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
@@ -28,12 +30,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.StandardDirectoryReader;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
@@ -49,6 +53,8 @@ import org.slf4j.LoggerFactory;
  * its snapshots are closed.
  */
 final class LuceneWriter implements ShardWriter {
+    private static final long MEMORY_BYTES =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     private static final Logger LOG = LoggerFactory.getLogger(LuceneWriter.class);
 
     /** About 20,000 documents of 1 KB. A search reads the buffer without early termination. */
@@ -81,6 +87,7 @@ final class LuceneWriter implements ShardWriter {
     private volatile @Nullable String unindexedDocumentError;
     private volatile boolean limitsSteps;
     private volatile long segmentBytes;
+    private volatile Set<String> oldFormatSegmentNames = Set.of();
     private volatile long bufferBytes = MAX_BUFFER_BYTES;
 
     // The fields below are guarded by this.
@@ -107,7 +114,11 @@ final class LuceneWriter implements ShardWriter {
         this.unindexedDocumentError = unindexedDocumentError;
         metrics = node.getMetrics();
         directory = new ScratchDirectory(node.openDirectory(path));
-        mergePolicy = new ShardMergePolicy(node.getDiskBudget(), node.getMappingBudget()::requiresCompoundFiles);
+        mergePolicy = new ShardMergePolicy(
+                node.getDiskBudget(),
+                MEMORY_BYTES,
+                node.getMappingBudget()::requiresCompoundFiles,
+                segment -> oldFormatSegmentNames.contains(segment.info.name) && node.writesNewFormats());
         services = new Services(new UpdateFiles(directory, this::registerUpdateFile));
         diskSegments = new DiskSegments(services);
         IndexWriterConfig config = WriterConfigs.createConfig(
@@ -323,6 +334,10 @@ final class LuceneWriter implements ShardWriter {
         openedMergeCount = finishedMergeCount.get();
         DirectoryReader reader = node.getMappingBudget().reserveMappings(DirectoryReader.open(writer));
         try {
+            oldFormatSegmentNames = LuceneSnapshot.listLeaves(reader).stream()
+                    .filter(segment -> MergeCodec.hasOldPostings(segment.getFieldInfos()))
+                    .map(segment -> ((SegmentReader) segment).getSegmentName())
+                    .collect(Collectors.toUnmodifiableSet());
             segmentBytes = ShardMergePolicy.sumSegmentBytes(((StandardDirectoryReader) reader).getSegmentInfos());
         } catch (IOException e) {
             IOUtils.closeWhileHandlingException(reader);

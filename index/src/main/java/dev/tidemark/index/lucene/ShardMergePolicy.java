@@ -1,48 +1,65 @@
 package dev.tidemark.index.lucene;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.apache.lucene.index.FilterMergePolicy;
 import org.apache.lucene.index.MergeTrigger;
+import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
-import org.apache.lucene.index.TieredMergePolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lucene's tiered policy, which keeps each merge small beside its shard. A backfill merges less
- * often, but enough that its copies do not each merge its segments again.
- * Thread-safe. See journal/rebuild-speed.md.
+ * Merges a segment with the smaller ones once the result would be several times as large, or once many of its documents are
+ * deleted. That leaves few, large segments. Thread-safe. See journal/merge-policy.md.
  */
-final class ShardMergePolicy extends TieredMergePolicy {
-    /** A lower floor leaves more segments to search; a higher one merges the same small segments more often. */
-    private static final double FLOOR_SEGMENT_MEGABYTES = 4;
+final class ShardMergePolicy extends FilterMergePolicy {
+    private static final int GROWTH_FACTOR = 4;
+    private static final int BACKFILL_GROWTH_FACTOR = 16;
 
-    /**
-     * Lucene's limit of 5 GB let a merge rewrite a whole shard, which doubled its disk and displaced it from the page
-     * cache. The limit grows only for a shard that would otherwise have over {@link #FULL_SEGMENT_COUNT} segments of
-     * that size.
-     */
-    private static final double MIN_SEGMENT_LIMIT_MEGABYTES = 1024;
+    /** Suffices for a result that the size limits keep from taking all smaller segments. */
+    private static final int LIMITED_GROWTH_FACTOR = 2;
 
-    private static final double MAX_SEGMENT_LIMIT_MEGABYTES = 5 * 1024;
-    private static final int FULL_SEGMENT_COUNT = 8;
+    private static final int MAX_SEGMENT_DOC_COUNT = 8_000_000;
 
-    private static final double BACKFILL_SEGMENTS_PER_TIER = 16;
+    /** A result displaces its own size from the page cache, so it is limited to this share of the memory. */
+    private static final double MAX_MEMORY_SHARE = 0.125;
 
-    private final double segmentsPerTier = getSegmentsPerTier();
+    private static final long MIN_SEGMENT_LIMIT_BYTES = 1L << 30;
+
+    /** A smaller merge has mostly fixed costs, so the number of its inputs decides instead of their sizes. */
+    private static final long SMALL_MERGE_BYTES = 4 << 20;
+
+    private static final int SMALL_MERGE_INPUT_COUNT = 8;
+
+    private record Candidate(SegmentCommitInfo segment, int liveCount, long liveBytes) {}
+
     private final DiskBudget diskBudget;
+    private final long segmentLimitBytes;
     private final BooleanSupplier requiresCompoundFiles;
+    private final Predicate<SegmentCommitInfo> needsUpgrade;
 
     /** Random, because all replicas of an index receive deletions at one rate, and would merge at the same time. */
-    private final double deletedPercent = ThreadLocalRandom.current().nextDouble(16, 21);
+    private final double deletedPercent = ThreadLocalRandom.current().nextDouble(22, 28);
 
     private volatile boolean backfilling;
 
-    ShardMergePolicy(DiskBudget diskBudget, BooleanSupplier requiresCompoundFiles) {
-        this.requiresCompoundFiles = requiresCompoundFiles;
+    /** {@code memoryBytes} is the node's physical memory. The segments that {@code needsUpgrade} selects are rewritten, one merge at a time. */
+    ShardMergePolicy(
+            DiskBudget diskBudget,
+            long memoryBytes,
+            BooleanSupplier requiresCompoundFiles,
+            Predicate<SegmentCommitInfo> needsUpgrade) {
+        super(NoMergePolicy.INSTANCE);
         this.diskBudget = diskBudget;
-        setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
+        segmentLimitBytes = Math.max(MIN_SEGMENT_LIMIT_BYTES, (long) (memoryBytes * MAX_MEMORY_SHARE));
+        this.requiresCompoundFiles = requiresCompoundFiles;
+        this.needsUpgrade = needsUpgrade;
     }
 
     @Override
@@ -66,31 +83,74 @@ final class ShardMergePolicy extends TieredMergePolicy {
     @Override
     public @Nullable MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos segments, MergeContext context)
             throws IOException {
-        double shardMegabytes = (double) sumSegmentBytes(segments) / (1 << 20);
-        double limitMegabytes = Math.clamp(
-                shardMegabytes / FULL_SEGMENT_COUNT, MIN_SEGMENT_LIMIT_MEGABYTES, MAX_SEGMENT_LIMIT_MEGABYTES);
-        double spaceMegabytes = (double) diskBudget.getMaxMergeBytes() / (1 << 20);
-        boolean lowSpace = spaceMegabytes < limitMegabytes;
-        setMaxMergedSegmentMB(Math.min(limitMegabytes, spaceMegabytes));
-
-        setSegmentsPerTier(backfilling ? BACKFILL_SEGMENTS_PER_TIER : segmentsPerTier);
-        setDeletesPctAllowed(lowSpace ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent()) : deletedPercent);
-        return super.findMerges(
-                trigger, lowSpace ? selectSegments(segments, 2 * spaceMegabytes, context) : segments, context);
-    }
-
-    /**
-     * Lucene would rewrite a larger segment alone, and select no other merge at the limit while that one waits for
-     * space.
-     */
-    private SegmentInfos selectSegments(SegmentInfos segments, double maxLiveMegabytes, MergeContext context)
-            throws IOException {
-        SegmentInfos selected = new SegmentInfos(segments.getIndexCreatedVersionMajor());
-        for (SegmentCommitInfo segment : segments) {
-            if (size(segment, context) <= maxLiveMegabytes * (1 << 20)) {
-                selected.add(segment);
+        long spaceBytes = diskBudget.getMaxMergeBytes();
+        double maxDeletedPercent = spaceBytes < segmentLimitBytes
+                ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent())
+                : deletedPercent;
+        // A segment of up to twice the limit still fits the disk when it is rewritten alone.
+        List<Candidate> candidates = listCandidates(segments, 2 * spaceBytes, context);
+        boolean upgrading = context.getMergingSegments().stream().anyMatch(needsUpgrade);
+        MergeSpecification specification = new MergeSpecification();
+        while (!candidates.isEmpty()) {
+            Candidate largest = candidates.removeLast();
+            List<Candidate> inputs = selectInputs(largest, candidates, Math.min(segmentLimitBytes, spaceBytes));
+            if (hasGrown(inputs, candidates)
+                    || largest.liveCount() < largest.segment().info.maxDoc() * (1 - maxDeletedPercent / 100)
+                    || (!upgrading && needsUpgrade.test(largest.segment()))) {
+                candidates.subList(0, inputs.size() - 1).clear();
+                OneMerge merge =
+                        new OneMerge(inputs.stream().map(Candidate::segment).toList());
+                upgrading |= merge.segments.stream().anyMatch(needsUpgrade);
+                specification.add(merge);
             }
         }
-        return selected;
+        return specification.merges.isEmpty() ? null : specification;
+    }
+
+    /** Returns the segments that are not merging, by ascending {@code liveBytes}. */
+    private static List<Candidate> listCandidates(SegmentInfos segments, long maxLiveBytes, MergeContext context)
+            throws IOException {
+        List<Candidate> candidates = new ArrayList<>();
+        for (SegmentCommitInfo segment : segments) {
+            int liveCount = segment.info.maxDoc() - context.numDeletesToMerge(segment);
+            long liveBytes = (long) ((double) segment.sizeInBytes() * liveCount / segment.info.maxDoc());
+            if (liveBytes <= maxLiveBytes && !context.getMergingSegments().contains(segment)) {
+                candidates.add(new Candidate(segment, liveCount, liveBytes));
+            }
+        }
+        candidates.sort(Comparator.comparingLong(Candidate::liveBytes));
+        return candidates;
+    }
+
+    /** Returns {@code largest}, followed by the longest prefix of {@code smaller} that keeps the result within the limits. */
+    private static List<Candidate> selectInputs(Candidate largest, List<Candidate> smaller, long maxBytes) {
+        List<Candidate> inputs = new ArrayList<>(List.of(largest));
+        long liveCount = largest.liveCount();
+        long liveBytes = largest.liveBytes();
+        for (Candidate candidate : smaller) {
+            liveCount += candidate.liveCount();
+            liveBytes += candidate.liveBytes();
+            if (liveCount > MAX_SEGMENT_DOC_COUNT || liveBytes > maxBytes) {
+                break;
+            }
+            inputs.add(candidate);
+        }
+        return inputs;
+    }
+
+    /** Returns whether the result of {@code inputs} is large enough beside the first of them. */
+    private boolean hasGrown(List<Candidate> inputs, List<Candidate> smaller) {
+        long resultBytes = sumLiveBytes(inputs);
+        if (resultBytes < SMALL_MERGE_BYTES) {
+            return inputs.size() >= SMALL_MERGE_INPUT_COUNT;
+        }
+        long largestBytes = inputs.getFirst().liveBytes();
+        return largestBytes + sumLiveBytes(smaller)
+                        >= largestBytes * (backfilling ? BACKFILL_GROWTH_FACTOR : GROWTH_FACTOR)
+                && resultBytes >= largestBytes * LIMITED_GROWTH_FACTOR;
+    }
+
+    private static long sumLiveBytes(List<Candidate> candidates) {
+        return candidates.stream().mapToLong(Candidate::liveBytes).sum();
     }
 }

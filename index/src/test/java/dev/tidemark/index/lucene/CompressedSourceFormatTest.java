@@ -22,6 +22,7 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.store.Directory;
@@ -32,6 +33,8 @@ import tools.jackson.databind.JsonNode;
 
 class CompressedSourceFormatTest {
     private static final int DOC_COUNT = 3000;
+    private static final Sort REVERSE_ORDER =
+            new Sort(new SortField(StoredDocuments.CONTENT_SEQ_NO_FIELD, SortField.Type.LONG, true));
 
     private final Random random = new Random(1);
     private final List<byte[]> sources = new ArrayList<>();
@@ -39,11 +42,15 @@ class CompressedSourceFormatTest {
     @TempDir
     private Path path;
 
+    private static MergeCodec createCodec() {
+        return new MergeCodec(() -> true, new CompressedSourceFormat(1000));
+    }
+
     /** Merges compressed and uncompressed segments, and returns the file of the sources. */
     private Path writeIndex(Directory directory, int firstSourceWordCount) throws IOException {
         IndexWriterConfig config = new IndexWriterConfig()
-                .setCodec(new MergeCodec(() -> true, new CompressedSourceFormat(1000)))
-                .setIndexSort(new Sort(new SortField(StoredDocuments.CONTENT_SEQ_NO_FIELD, SortField.Type.LONG, true)))
+                .setCodec(createCodec())
+                .setIndexSort(REVERSE_ORDER)
                 .setMaxBufferedDocs(1400);
         try (IndexWriter writer = new IndexWriter(directory, config)) {
             for (int i = 0; i < DOC_COUNT; i++) {
@@ -88,6 +95,36 @@ class CompressedSourceFormatTest {
                                             .sum()
                                     / 2);
         }
+    }
+
+    @Test
+    void mergesKeepTheDictionaryOfTheirMainInputEightTimes() throws IOException {
+        IndexWriterConfig config =
+                new IndexWriterConfig().setCodec(createCodec()).setIndexSort(REVERSE_ORDER);
+        List<String> dictionaries = new ArrayList<>();
+        try (Directory directory = new FileNamingDirectory(path)) {
+            writeIndex(directory, 1);
+            try (IndexWriter writer = new IndexWriter(directory, config)) {
+                for (int mergeIndex = 0; mergeIndex < 10; mergeIndex++) {
+                    dictionaries.add(SegmentInfos.readLatestCommit(directory)
+                            .info(0)
+                            .info
+                            .getAttribute("TidemarkSource.dictionary"));
+                    // The other input is alternately uncompressed, and compressed with its own dictionary.
+                    for (int i = 0; i < DOC_COUNT; i += mergeIndex % 2 == 0 ? 7 : 3) {
+                        sources.set(i, Json.MAPPER.writeValueAsBytes(Map.of("replacement", random.nextLong())));
+                        writer.updateDocument(
+                                StoredDocuments.createIdTerm("id" + i),
+                                StoredDocuments.createUnindexedDocument(new Put(i, 1, "id" + i, 1, sources.get(i))));
+                    }
+                    writer.forceMerge(1);
+                    writer.commit();
+                    assertSources(directory);
+                }
+            }
+        }
+        assertThat(dictionaries.subList(0, 9)).containsOnly(dictionaries.getFirst());
+        assertThat(dictionaries.getLast()).isNotNull().isNotEqualTo(dictionaries.getFirst());
     }
 
     @Test

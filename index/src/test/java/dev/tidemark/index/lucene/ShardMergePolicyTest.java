@@ -3,9 +3,11 @@ package dev.tidemark.index.lucene;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.MergeTrigger;
@@ -18,10 +20,14 @@ import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.Version;
 import org.junit.jupiter.api.Test;
 
-/** The shard has one segment of 1,000 MB and {@code segmentCount} of 100 MB, each with {@code deletedPercent} of its documents deleted. */
+/** By default, the shard has one segment of 1,000 MB and {@code segmentCount} of 100 MB, each with {@code deletedPercent} of its documents deleted. */
 class ShardMergePolicyTest implements MergePolicy.MergeContext {
     private int deletedPercent = 35;
     private int segmentCount = 20;
+    private long bytesPerDocument = 1 << 20;
+    private long memoryBytes = 8L << 30;
+    private boolean needsUpgrade;
+    private final Set<SegmentCommitInfo> mergingSegments = new HashSet<>();
 
     @Test
     void reclaimsDeletionsSoonerAsTheDiskFills() throws IOException {
@@ -57,13 +63,63 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
         assertThat(listMergeMegabytes(200, false)).isNotEmpty().allMatch(megabytes -> megabytes <= 150);
     }
 
+    @Test
+    void mergesOnceTheResultIsFourTimesItsLargestInput() throws IOException {
+        deletedPercent = 0;
+        assertThat(listMergedCounts(500, 100, 100, 100, 60, 39)).isEmpty();
+        assertThat(listMergedCounts(500, 100, 100, 100, 60, 40)).containsExactly(400);
+    }
+
+    @Test
+    void mergesTinySegmentsByTheirNumber() throws IOException {
+        deletedPercent = 0;
+        bytesPerDocument = 1000;
+        assertThat(listMergedCounts(100_000, 1, 1, 1, 1, 1, 1, 1)).isEmpty();
+        assertThat(listMergedCounts(100_000, 1000, 1, 1, 1, 1, 1, 1, 1)).containsExactly(1007);
+    }
+
+    @Test
+    void limitsAResultByDocumentsAndByMemory() throws IOException {
+        deletedPercent = 0;
+        bytesPerDocument = 1000;
+        memoryBytes = 256L << 30;
+        assertThat(listMergedCounts(3_000_000, 3_000_000, 3_000_000, 3_000_000, 3_000_000))
+                .containsExactly(6_000_000);
+        memoryBytes = 32L << 30;
+        assertThat(listMergedCounts(3_000_000, 3_000_000, 3_000_000, 3_000_000, 3_000_000))
+                .isEmpty();
+    }
+
+    @Test
+    void upgradesTheLargestSegmentFirstAndOneAtATime() throws IOException {
+        deletedPercent = 0;
+        needsUpgrade = true;
+        assertThat(listMergedCounts(700, 900, 800, 10)).containsExactly(910);
+        mergingSegments.add(createSegment("_merging", 900));
+        assertThat(listMergedCounts(700, 800)).isEmpty();
+    }
+
+    private List<Integer> listMergedCounts(int... docCounts) throws IOException {
+        return listMergedCounts(1 << 20, false, IntStream.of(docCounts));
+    }
+
     private List<Integer> listMergeMegabytes(long freeMegabytes, boolean backfilling) throws IOException {
+        return listMergedCounts(
+                freeMegabytes,
+                backfilling,
+                IntStream.rangeClosed(0, segmentCount).map(index -> index == 0 ? 1_000 : 100));
+    }
+
+    /** Returns the number of live documents in each selected merge. */
+    private List<Integer> listMergedCounts(long freeMegabytes, boolean backfilling, IntStream docCounts)
+            throws IOException {
         SegmentInfos segments = new SegmentInfos(Version.LATEST.major);
-        for (int index = 0; index <= segmentCount; index++) {
-            segments.add(createSegment("_" + index, index == 0 ? 1_000 : 100));
-        }
-        ShardMergePolicy policy =
-                new ShardMergePolicy(new DiskBudget(1, () -> freeMegabytes << 20, () -> 24L << 30), () -> false);
+        docCounts.forEach(docCount -> segments.add(createSegment("_" + segments.size(), docCount)));
+        ShardMergePolicy policy = new ShardMergePolicy(
+                new DiskBudget(1, () -> freeMegabytes << 20, () -> 24L << 30),
+                memoryBytes,
+                () -> false,
+                _ -> needsUpgrade);
 
         policy.setBackfilling(backfilling);
         MergePolicy.MergeSpecification specification = policy.findMerges(MergeTrigger.EXPLICIT, segments, this);
@@ -76,7 +132,6 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
                         .toList();
     }
 
-    /** Each document takes 1 MB. */
     private SegmentCommitInfo createSegment(String name, int docCount) {
         SegmentInfo info = new SegmentInfo(
                 new ByteBuffersDirectory(),
@@ -94,7 +149,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
         return new SegmentCommitInfo(info, docCount * deletedPercent / 100, 0, -1, -1, -1, StringHelper.randomId()) {
             @Override
             public long sizeInBytes() {
-                return (long) docCount << 20;
+                return docCount * bytesPerDocument;
             }
         };
     }
@@ -116,6 +171,6 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
 
     @Override
     public Set<SegmentCommitInfo> getMergingSegments() {
-        return Set.of();
+        return mergingSegments;
     }
 }
