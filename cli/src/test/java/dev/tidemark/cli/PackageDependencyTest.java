@@ -1,5 +1,10 @@
 package dev.tidemark.cli;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -22,6 +27,20 @@ class PackageDependencyTest {
     @Test
     void packagesHaveNoCycle() {
         slices().matching("dev.tidemark.(**)").should().beFreeOfCycles().check(MAIN_CLASSES);
+    }
+
+    /** A segment's core key and its unwrapped reader ignore attribute updates. Caches use a ContentCache or a StateKey. */
+    @Test
+    void searchesReadSegmentsOnlyThroughTheirStates() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("dev.tidemark.index.search..", "dev.tidemark.index.paths", "dev.tidemark.query..")
+                .should()
+                .accessTargetWhere(target(name("getCoreCacheHelper")))
+                .orShould()
+                .accessTargetWhere(target(nameMatching("unwrap|getDelegate"))
+                        .and(targetOwner(assignableTo("org.apache.lucene.index.FilterLeafReader"))))
+                .check(MAIN_CLASSES);
     }
 
     @Test

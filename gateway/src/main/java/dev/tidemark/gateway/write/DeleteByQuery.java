@@ -127,7 +127,8 @@ final class DeleteByQuery {
         }
         // The high-level REST client sends it.
         body.getChoice("_source", "false");
-        search.put("sort", "_seq_no")
+        search.put("sort", "_doc")
+                .put("seq_no_primary_term", true)
                 .put("_source", false)
                 .put("track_total_hits", false)
                 .set("query", body.getNode("query"));
@@ -222,7 +223,7 @@ final class DeleteByQuery {
                 new WriteCondition(
                         WriteCondition.VersionType.INTERNAL,
                         null,
-                        hit.at("/sort/0").asLong(),
+                        hit.required("_seq_no").asLong(),
                         1L));
     }
 

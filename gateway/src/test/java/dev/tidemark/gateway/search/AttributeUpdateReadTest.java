@@ -49,7 +49,7 @@ class AttributeUpdateReadTest {
             "'query': {'function_score': {'random_score': {'seed': 1, 'field': '_seq_no'}}}",
             "'query': {'function_score': {'random_score': {'seed': 1}}}",
             "'query': {'match': {'title': 'wool'}}, 'highlight': {'fields': {'title': {}}}",
-            "'sort': {'stock': 'desc'}, '_source': ['price', 'seller.seen']",
+            "'sort': {'stock': 'desc'}, '_source': ['price'], 'docvalue_fields': ['stock', 'seller.seen']",
             "'sort': {'price': 'desc'}, 'collapse': {'field': 'stock', 'inner_hits': {'name': 'same', 'sort': 'views'}}",
             "'aggs': {'a': {'stats': {'field': 'price'}}, 'b': {'cardinality': {'field': 'stock'}}}",
             "'aggs': {'a': {'date_histogram': {'field': 'seller.seen', 'calendar_interval': 'year'}}}",

@@ -3,8 +3,8 @@ package dev.tidemark.index.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.search.cache.CachedShard;
+import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.index.updates.UpdateTable;
 import dev.tidemark.index.updates.UpdateTables;
@@ -27,7 +27,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.IndexSearcher;
@@ -275,12 +274,9 @@ final class PinnedViews {
                             SegmentState.resolveState(leaf).getUpdates()));
         }
 
-        /** Returns the {@link MemoryReader#getSegmentBytes} of each. A memory segment grows after a point has opened it. */
+        /** Returns the {@link SegmentContent#findMemoryBytes} of each. A memory segment grows after a point has opened it. */
         Stream<LongSupplier> streamMemorySegments() {
-            return streamLeaves()
-                    .map(FilterLeafReader::unwrap)
-                    .filter(MemoryReader.class::isInstance)
-                    .map(leaf -> ((MemoryReader) leaf).getSegmentBytes());
+            return streamLeaves().flatMap(leaf -> Stream.ofNullable(new SegmentContent(leaf).findMemoryBytes()));
         }
 
         @Override

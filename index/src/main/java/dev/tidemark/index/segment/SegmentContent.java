@@ -2,6 +2,7 @@ package dev.tidemark.index.segment;
 
 import dev.tidemark.index.memory.MemoryReader;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentInfo;
@@ -45,6 +46,11 @@ public final class SegmentContent {
     /** Returns {@link MemoryReader#getFieldLengths}, or null for a disk segment. */
     public @Nullable IntToLongFunction findMemoryFieldLengths(String fieldName) {
         return baseReader instanceof MemoryReader memory ? memory.getFieldLengths(fieldName) : null;
+    }
+
+    /** Returns {@link MemoryReader#getSegmentBytes}, or null for a disk segment. */
+    public @Nullable LongSupplier findMemoryBytes() {
+        return baseReader instanceof MemoryReader memory ? memory.getSegmentBytes() : null;
     }
 
     /** Runs {@code listener} when the files of this disk segment are closed. */
