@@ -137,8 +137,9 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         this(definition, puts, segmentSeed, settings, false);
     }
 
-    /** If {@code upgraded}, the first segment of each shard has the formats of release 0.3.0. */
-    SearchFixture(String definition, List<Put> puts, long segmentSeed, Map<String, String> settings, boolean upgraded)
+    /** With {@code mixesFormats}, each shard has two segments on disk, and the second has the formats of release 0.3.0. */
+    SearchFixture(
+            String definition, List<Put> puts, long segmentSeed, Map<String, String> settings, boolean mixesFormats)
             throws IOException {
         layout = Layouts.parseLayout(parseJson(definition), null, Settings.DEFAULTS);
         Random random = new Random(segmentSeed);
@@ -178,7 +179,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                             .filter(put -> range.contains(HashRange.hashId(put.id())))
                             .toList(),
                     random,
-                    upgraded));
+                    mixesFormats));
         }
         service.getPathService().getManager().runMaintenance();
         operations = new ReadOperations(context, this, task -> {
@@ -237,12 +238,12 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     }
 
     /** Backfills the first records into a few segments, and leaves the last ones, and their deletions, in memory. */
-    private IndexSearcher buildShard(int shardNumber, List<Put> puts, Random random, boolean upgraded)
+    private IndexSearcher buildShard(int shardNumber, List<Put> puts, Random random, boolean mixesFormats)
             throws IOException {
         LuceneNodeStorage node =
                 new LuceneNodeStorage(directory, IndexMetrics.registerMeters(new SimpleMeterRegistry()));
         node.addDerivedIndex(service.getPathService().getManager());
-        node.setWritesNewFormats(!upgraded);
+
         ShardStorage storage = node.openShard(new ShardId(1, 1, shardNumber), layout, _ -> {});
         storages.add(storage);
         storage.loadCommits();
@@ -251,9 +252,10 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         int backfillCount = puts.size() - random.nextInt(puts.size() / 16, puts.size() / 8 + 1);
         for (int i = 0; i < backfillCount; i++) {
             writer.applyRecord(puts.get(i), ShardWriter.Mode.BACKFILL);
-            if (i > puts.size() * 5 / 8 && random.nextInt(puts.size()) < 24) {
+            if (mixesFormats ? i == puts.size() / 2 : i > puts.size() * 5 / 8 && random.nextInt(puts.size()) < 24) {
                 writer.openSnapshot().close();
-                node.setWritesNewFormats(true);
+                // In the opposite order, a merge would rewrite the older format at once.
+                node.setWritesNewFormats(!mixesFormats);
             }
         }
         // This snapshot ends the backfill, so that the next one flushes nothing.

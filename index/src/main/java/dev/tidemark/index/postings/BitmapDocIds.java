@@ -59,6 +59,14 @@ public final class BitmapDocIds extends BucketedDocIds {
         }
     }
 
+    /** Adds 1 to the element of {@code matchCounts} of each of the first {@code count} ascending {@code docIds} that has the term. */
+    public void countMatches(int[] docIds, int count, int[] matchCounts) throws IOException {
+        verifyProbes(docIds, count, docIds[0], docIds[count - 1]);
+        for (int i = 0; i < count; i++) {
+            matchCounts[i] += (int) (readWord(docIds[i] >>> WORD_SHIFT) >>> docIds[i]) & 1;
+        }
+    }
+
     /** Returns the number of documents whose bit is set in {@code words}, which cover the segment. */
     public int countIntersection(long[] words) throws IOException {
         verifyValues(0, bucketCount);

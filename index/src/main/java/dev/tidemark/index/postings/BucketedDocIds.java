@@ -11,7 +11,8 @@ import org.apache.lucene.util.Constants;
  * of each bucket's first posting, followed by {@code docFreq}.
  */
 abstract sealed class BucketedDocIds implements DocIdList permits IntDocIds, ShortDocIds, BitmapDocIds {
-    private static final int MIN_POSTINGS_PER_SEPARATE_PROBE = 1024;
+    /** Reads that are this far apart verify their own blocks, instead of all blocks between them. */
+    static final int MIN_POSTINGS_PER_SEPARATE_PROBE = 1024;
 
     /** Without the optimizing compiler, each vector is an object. */
     static final boolean USES_VECTORS = !Constants.IS_CLIENT_VM;
@@ -48,14 +49,14 @@ abstract sealed class BucketedDocIds implements DocIdList permits IntDocIds, Sho
     }
 
     @Override
-    public final void findIndexes(int[] docIds, int count, int[] indexes) throws IOException {
-        int minDocId = Integer.MAX_VALUE;
-        int maxDocId = 0;
-        for (int i = 0; i < count; i++) {
-            minDocId = Math.min(minDocId, docIds[i]);
-            maxDocId = Math.max(maxDocId, docIds[i]);
-        }
-        // Verifying a block for each of a few doc ids is cheaper than verifying all blocks between them.
+    public final void findIndexes(int[] docIds, int count, int minDocId, int maxDocId, int[] indexes)
+            throws IOException {
+        verifyProbes(docIds, count, minDocId, maxDocId);
+        findVerifiedIndexes(docIds, count, indexes);
+    }
+
+    final void verifyProbes(int[] docIds, int count, int minDocId, int maxDocId) throws IOException {
+
         int spannedPostingCount = readBucketStart(maxDocId >>> shift) - readBucketStart(minDocId >>> shift);
         if (spannedPostingCount > (long) count * MIN_POSTINGS_PER_SEPARATE_PROBE) {
             for (int i = 0; i < count; i++) {
@@ -64,7 +65,6 @@ abstract sealed class BucketedDocIds implements DocIdList permits IntDocIds, Sho
         } else {
             verifyBuckets(minDocId >>> shift, maxDocId >>> shift);
         }
-        findVerifiedIndexes(docIds, count, indexes);
     }
 
     /** As {@link #findIndexes}, once the buckets of {@code docIds} are verified. */

@@ -18,7 +18,7 @@ public interface DocIdList {
 
     /**
      * Writes the index of each of the first {@code count} {@code docIds} to {@code indexes}, or -1 if the list lacks it.
-     * The doc ids are in the segment, in any order, and {@code count} is positive. The two arrays are distinct.
+     * The doc ids are from {@code minDocId} to {@code maxDocId}, which are in the segment. They may be in any order, and {@code count} is positive. The two arrays are distinct.
      */
-    void findIndexes(int[] docIds, int count, int[] indexes) throws IOException;
+    void findIndexes(int[] docIds, int count, int minDocId, int maxDocId, int[] indexes) throws IOException;
 }

@@ -153,7 +153,7 @@ public final class MappedPostings {
         int normBits = header.normBits();
         long bitOffset = (long) fromIndex * impactBits;
         long endBitOffset = normBits == impactBits ? bitOffset : (long) toIndex * impactBits;
-        impactVerifier.verifyBytes(impactsOffset + (bitOffset >>> 3), impactsOffset + (endBitOffset >>> 3) + 1);
+        verifyImpacts(fromIndex, toIndex);
         long firstBits = FIRST_BITS_BY_WIDTH[impactBits];
         for (int step = Long.bitCount(firstBits) * impactBits; bitOffset < endBitOffset; bitOffset += step) {
             long word = memory.get(LONG_LAYOUT, impactsOffset + (bitOffset >>> 3)) >>> (bitOffset & 7);
@@ -174,10 +174,35 @@ public final class MappedPostings {
     }
 
     public int readImpact(int index) throws IOException {
+        verifyImpacts(index, index + 1);
+        return readVerifiedImpact(index);
+    }
+
+    /** Replaces each of the first {@code count} ascending {@code indexes} with its posting's impact. */
+    public void readImpacts(int[] indexes, int count) throws IOException {
+        if (count > 0
+                && indexes[count - 1] - indexes[0] <= (long) count * BucketedDocIds.MIN_POSTINGS_PER_SEPARATE_PROBE) {
+            verifyImpacts(indexes[0], indexes[count - 1] + 1);
+        } else {
+            for (int i = 0; i < count; i++) {
+                verifyImpacts(indexes[i], indexes[i] + 1);
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            indexes[i] = readVerifiedImpact(indexes[i]);
+        }
+    }
+
+    private void verifyImpacts(int fromIndex, int toIndex) throws IOException {
+        impactVerifier.verifyBytes(
+                impactsOffset + (((long) fromIndex * impactBits) >>> 3),
+                impactsOffset + (((long) toIndex * impactBits) >>> 3) + 1);
+    }
+
+    private int readVerifiedImpact(int index) {
         long bitOffset = (long) index * impactBits;
-        long offset = impactsOffset + (bitOffset >>> 3);
-        impactVerifier.verifyBytes(offset, offset + Long.BYTES);
-        int code = BitWriter.extractBits(memory.get(LONG_LAYOUT, offset), bitOffset, impactBits);
+        int code = BitWriter.extractBits(
+                memory.get(LONG_LAYOUT, impactsOffset + (bitOffset >>> 3)), bitOffset, impactBits);
         int normBits = header.normBits();
         return encodeImpact((code >>> normBits) + 1, header.minNorm() + (code & ((1 << normBits) - 1)));
     }

@@ -103,6 +103,7 @@ class PostingsCorruptionTest {
             reads.add(() -> hashProbes(list.get().getDocIds(), docIds));
             reads.add(() -> hashProbes(list.get().getDocIds(), new int[] {docIds[docIds.length - 1], 0}));
             reads.add(() -> hashBlocks(list.get()));
+            reads.add(() -> hashBatch(list.get(), docIds));
             reads.add(() -> {
                 TermsEnum cursor = terms.iterator();
                 return cursor.seekCeil(term) == TermsEnum.SeekStatus.FOUND ? cursor.totalTermFreq() : -1;
@@ -133,8 +134,18 @@ class PostingsCorruptionTest {
 
     private static long hashProbes(DocIdList list, int[] docIds) throws IOException {
         int[] indexes = new int[docIds.length];
-        list.findIndexes(docIds, docIds.length, indexes);
+        list.findIndexes(docIds, docIds.length, 0, DOC_COUNT - 1, indexes);
         return Arrays.hashCode(indexes);
+    }
+
+    private static long hashBatch(MappedPostings postings, int[] docIds) throws IOException {
+        int[] values = IntStream.range(0, docIds.length).toArray();
+        DocIdList list = postings.getDocIds();
+        postings.readImpacts(values, values.length);
+        if (list instanceof BitmapDocIds bitmap) {
+            bitmap.countMatches(docIds, docIds.length, values);
+        }
+        return Arrays.hashCode(values);
     }
 
     private static long hashBlocks(MappedPostings postings) throws IOException {

@@ -186,7 +186,7 @@ final class MappedPostingsFormatTest {
                 .map(docId -> Arrays.binarySearch(expected, docId))
                 .toArray();
         int[] indexes = new int[probes.length];
-        list.findIndexes(probes, probes.length, indexes);
+        list.findIndexes(probes, probes.length, 0, maxDoc - 1, indexes);
         assertThat(indexes)
                 .isEqualTo(Arrays.stream(results)
                         .map(result -> Math.max(-1, result))

@@ -61,7 +61,7 @@ final class LiveFrequencies {
     private LiveFrequencies() {}
 
     static int countLiveDocuments(SegmentState state, MappedPostings postings) throws IOException {
-        Postings counter = new MappedCounter(postings);
+        Postings counter = new MappedCounter(postings, state.getContent().getMaxDoc());
         return postings.getDocFreq() < MIN_CACHED_DOC_FREQ
                 ? counter.countLiveDocuments(Objects.requireNonNull(state.getLiveWords()))
                 : updateCount(state, postings.getOffset(), counter, postings.getDocFreq() / POSTINGS_PER_PROBE);
@@ -112,7 +112,7 @@ final class LiveFrequencies {
         return entry;
     }
 
-    private record MappedCounter(MappedPostings postings) implements Postings {
+    private record MappedCounter(MappedPostings postings, int maxDoc) implements Postings {
         @Override
         public int countLiveDocuments(long[] liveWords) throws IOException {
             DocIdList list = postings.getDocIds();
@@ -136,7 +136,7 @@ final class LiveFrequencies {
         @Override
         public int countMatches(int[] docIds, int count) throws IOException {
             int[] indexes = INDEXES.get();
-            postings.getDocIds().findIndexes(docIds, count, indexes);
+            postings.getDocIds().findIndexes(docIds, count, 0, maxDoc - 1, indexes);
             int matchCount = 0;
             for (int i = 0; i < count; i++) {
                 matchCount += ~indexes[i] >>> (Integer.SIZE - 1);

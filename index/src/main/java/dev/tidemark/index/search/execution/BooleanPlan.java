@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Documents that match all required clauses and no prohibited one. An optional clause adds to their scores. */
@@ -62,12 +64,29 @@ final class BooleanPlan extends Plan {
         boolean distributes = minScore > 0 && (scoring.size() > 1 || optional != null);
         double requiredSum = distributes ? sumMaxScores(range) : 0;
         double sum = requiredSum + (distributes && optional != null ? optional.getMaxScore(range) : 0);
+        Matcher matcher = openConjunction(required, range, leadCost, minScore, sum);
+        if (matcher == null) {
+            return null;
+        }
+        long cost = Math.min(leadCost, matcher.getCost());
+        if (optional != null && minScore > 0) {
+            double optionalMinScore = subtractScore(minScore, requiredSum);
+            matcher = optionalMinScore > 0
+                    ? optional.filterMatcher(matcher, range, optionalMinScore)
+                    : maybeAddLead(matcher, optional, range, leadCost, minScore);
+        }
+        return matcher == null || prohibited.isEmpty() ? matcher : excludeProhibited(matcher, range, cost);
+    }
+
+    /** {@code maxSum} is the sum of all clauses' maximum scores, or 0 if only one is scored. */
+    private static @Nullable Matcher openConjunction(
+            List<Plan> clauses, DocRange range, long leadCost, double minScore, double maxSum) throws IOException {
         Matcher matcher = null;
         long cost = leadCost;
-        for (Plan clause : required) {
+        for (Plan clause : clauses) {
             double clauseMinScore = clause.constantScore == 0
                     ? 0
-                    : subtractScore(minScore, distributes ? sumOtherScores(sum, clause.getMaxScore(range)) : 0);
+                    : subtractScore(minScore, maxSum > 0 ? sumOtherScores(maxSum, clause.getMaxScore(range)) : 0);
             Matcher next = clause.openMatcher(range, cost, clauseMinScore);
             matcher = matcher == null || next == null ? next : ConjunctionMatcher.intersectMatchers(matcher, next);
             if (matcher == null) {
@@ -75,11 +94,29 @@ final class BooleanPlan extends Plan {
             }
             cost = Math.min(cost, matcher.getCost());
         }
-        double optionalMinScore = subtractScore(minScore, requiredSum);
-        if (matcher != null && optional != null && optionalMinScore > 0) {
-            matcher = optional.filterMatcher(matcher, range, optionalMinScore);
+        return matcher;
+    }
+
+    /** A competitive document matches {@code addition}, or reaches {@code minScore} without it. Their union leads if it is much cheaper. */
+    private @Nullable Matcher maybeAddLead(
+            Matcher matcher, Plan addition, DocRange range, long leadCost, double minScore) throws IOException {
+        if (Math.min(matcher.getCost(), range.end() - range.start()) > leadCost
+                || matcher.getCost() < Workspace.BATCH_SIZE
+                || workspace.repeatedOpeningDepth > 0) {
+            return matcher;
         }
-        return matcher == null || prohibited.isEmpty() ? matcher : excludeProhibited(matcher, range, cost);
+        workspace.repeatedOpeningDepth++;
+        List<Matcher> leads = Stream.of(
+                        openConjunction(scoring, range, leadCost, minScore, sumMaxScores(range)),
+                        addition.openMatcher(range, leadCost, 0))
+                .filter(Objects::nonNull)
+                .toList();
+        workspace.repeatedOpeningDepth--;
+        Matcher union = DisjunctionMatcher.uniteMatchers(leads);
+        if (union == null) {
+            return null;
+        }
+        return union.getCost() < matcher.getCost() / 2 ? ConjunctionMatcher.intersectMatchers(union, matcher) : matcher;
     }
 
     /** Clauses on packed rows join the test of those rows. The others are tested together. */

@@ -22,14 +22,37 @@ class CountingMatcher extends Matcher {
 
     @Override
     public final int retainMatches(int[] docIds, int count) throws IOException {
-        int[] matchCounts = workspace.ints.acquireElement();
-        Arrays.fill(matchCounts, 0, count, 0);
-        for (Matcher clause : clauses) {
-            workspace.maybeCheckDeadline();
-            clause.countMatches(docIds, count, matchCounts);
+        int[] clauseCounts = countClauses(docIds, count);
+        for (int i = 0; i < count; i++) {
+            docIds[i] |= computeMismatchMask(clauseCounts[i]);
         }
-        int retainedCount = retainByValue(docIds, count, matchCounts, minCount, maxCount);
+        int retainedCount = IntBatches.compactNonNegative(docIds, count, clauseCounts);
         workspace.ints.releaseElement();
         return retainedCount;
+    }
+
+    @Override
+    final void countMatches(int[] docIds, int count, int[] matchCounts) throws IOException {
+        int[] clauseCounts = countClauses(docIds, count);
+        for (int i = 0; i < count; i++) {
+            matchCounts[i] += 1 + computeMismatchMask(clauseCounts[i]);
+        }
+        workspace.ints.releaseElement();
+    }
+
+    /** Returns the number of matching clauses of each document, in an array that the caller releases. */
+    private int[] countClauses(int[] docIds, int count) throws IOException {
+        int[] clauseCounts = workspace.ints.acquireElement();
+        Arrays.fill(clauseCounts, 0, count, 0);
+        for (Matcher clause : clauses) {
+            workspace.maybeCheckDeadline();
+            clause.countMatches(docIds, count, clauseCounts);
+        }
+        return clauseCounts;
+    }
+
+    /** Returns 0 if a document with {@code clauseCount} matching clauses matches, and else -1. */
+    private int computeMismatchMask(int clauseCount) {
+        return ((clauseCount - minCount) | (maxCount - clauseCount)) >> (Integer.SIZE - 1);
     }
 }

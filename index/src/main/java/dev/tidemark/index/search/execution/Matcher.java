@@ -148,24 +148,10 @@ public abstract class Matcher implements Lead {
     final int selectMatches(int[] docIds, int count, int[] matches, int[] indexes) throws IOException {
         Arrays.fill(indexes, 0, count, 0);
         countMatches(docIds, count, indexes);
-        int matchCount = 0;
         for (int i = 0; i < count; i++) {
-            int increment = indexes[i];
-            matches[matchCount] = docIds[i];
-            indexes[matchCount] = i;
-            matchCount += increment;
+            matches[i] = docIds[i] | (indexes[i] - 1);
         }
-        return matchCount;
-    }
-
-    /** Keeps the documents whose element of {@code values} is from {@code minimum} to {@code maximum}. */
-    static int retainByValue(int[] docIds, int count, int[] values, int minimum, int maximum) {
-        int retainedCount = 0;
-        for (int i = 0; i < count; i++) {
-            docIds[retainedCount] = docIds[i];
-            retainedCount += ~((values[i] - minimum) | (maximum - values[i])) >>> (Integer.SIZE - 1);
-        }
-        return retainedCount;
+        return IntBatches.compactNonNegative(matches, count, indexes);
     }
 
     /** Returns the last index whose element is at most {@code docId}, or 0. */

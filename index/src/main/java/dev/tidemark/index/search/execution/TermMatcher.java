@@ -73,10 +73,11 @@ final class TermMatcher extends Matcher {
             postings.getDocIds().readDocIds(start, end - start, count == 0 ? minDocId : docIds[count - 1], runDocIds);
             System.arraycopy(runDocIds, 0, docIds, count, end - start);
             for (int index = start; index < end; index++) {
-                impacts[count++] = postings.readImpact(index);
+                impacts[count++] = index;
             }
             start = skipBlocks(scoring, end, toIndex, false);
         }
+        postings.readImpacts(impacts, count);
         scoring.computeScores(impacts, count, scores);
         count = IntBatches.selectByScore(docIds, count, scores, minScore, docIds, impacts);
         workspace.floats.releaseElement();
@@ -135,6 +136,10 @@ final class TermMatcher extends Matcher {
 
     @Override
     void countMatches(int[] docIds, int count, int[] matchCounts) throws IOException {
+        if (postings.getDocIds() instanceof BitmapDocIds bitmap) {
+            bitmap.countMatches(docIds, count, matchCounts);
+            return;
+        }
         int[] batchIndexes = workspace.ints.acquireElement();
         int matchCount = findPostings(docIds, count, batchIndexes, workspace.ints.acquireElement());
         for (int i = 0; i < matchCount; i++) {
@@ -147,9 +152,7 @@ final class TermMatcher extends Matcher {
     /** Implements {@link TermPlan.ImpactReader}. */
     int readImpacts(int[] docIds, int count, int[] batchIndexes, int[] impacts) throws IOException {
         int matchCount = findPostings(docIds, count, batchIndexes, impacts);
-        for (int i = 0; i < matchCount; i++) {
-            impacts[i] = postings.readImpact(impacts[i]);
-        }
+        postings.readImpacts(impacts, matchCount);
         return matchCount;
     }
 
@@ -164,7 +167,7 @@ final class TermMatcher extends Matcher {
                         : searchBatch(fromIndex, postingCount, docIds, count, batchIndexes, postingIndexes);
             }
         }
-        postings.getDocIds().findIndexes(docIds, count, postingIndexes);
+        postings.getDocIds().findIndexes(docIds, count, docIds[0], docIds[count - 1], postingIndexes);
         return IntBatches.compactNonNegative(postingIndexes, count, batchIndexes);
     }
 
