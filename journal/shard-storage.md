@@ -50,7 +50,7 @@ A `Put` whose two positions differ is indexed, and gets an entry with an empty p
 | --- | --- |
 | Postings | `MappedPostingsFormat` for text and keyword fields, through Lucene's per-field formats. `_id` keeps Lucene's. The codec stays `Lucene104`. |
 | Doc values, points, norms, `*.len`, `_source` | Unchanged. **The stored `_seq_no` is the content position,** in the index sort and the source's checksum too. Old segments already satisfy that. |
-| `updates-ID`, with a random id | A header with that id; the field names, each with bounds of its values; the entries by doc id; a footer. Its index is derived when it is opened. |
+| `updates-ID`, with a random id | A header with that id; the field names; the entries by doc id; a footer. Its index is derived when it is opened. |
 | An entry | `seq_no`, version, external version; per field its number, `valueIndex`, encoded value and literal |
 | `buffered.records`, version 2 | Adds `contentSeqNo`. Its sources are patched. |
 | `segments_N` | Its user data lists each segment's update files, oldest first. |

@@ -17,16 +17,6 @@ record RevertedUpdates(SegmentUpdates updates, Map<String, ChangeLog.Changes> re
     }
 
     @Override
-    public long getMinimum(String fieldName) {
-        return Long.MIN_VALUE;
-    }
-
-    @Override
-    public long getMaximum(String fieldName) {
-        return Long.MAX_VALUE;
-    }
-
-    @Override
     public DocIdSetIterator iterateDocuments() throws IOException {
         return updates.iterateDocuments();
     }

@@ -17,12 +17,6 @@ public interface SegmentUpdates {
     /** Returns the attributes that have an encoded value in some entry. */
     Set<String> getFieldNames();
 
-    /** Returns a lower bound of the updated values of {@code fieldName}, which is one of {@link #getFieldNames}. */
-    long getMinimum(String fieldName);
-
-    /** Returns an upper bound of the updated values of {@code fieldName}, which is one of {@link #getFieldNames}. */
-    long getMaximum(String fieldName);
-
     /** Returns the documents that have an entry. Deleted ones may be among them. */
     DocIdSetIterator iterateDocuments() throws IOException;
 

@@ -10,7 +10,7 @@ import org.apache.lucene.internal.hppc.LongArrayList;
  *
  * @param blockOffsets the offset of every {@link #BLOCK_SIZE}-th entry, and then the end of the last entry
  */
-record TableIndex(List<UpdatedField> fields, int entryCount, DocIdIndex docIds, long[] blockOffsets) {
+record TableIndex(List<String> fieldNames, int entryCount, DocIdIndex docIds, long[] blockOffsets) {
     static final int BLOCK_SIZE = 8;
 
     /** Receives the entries in ascending order of their doc ids. */
@@ -26,10 +26,10 @@ record TableIndex(List<UpdatedField> fields, int entryCount, DocIdIndex docIds, 
             docIds.add(docId);
         }
 
-        TableIndex buildIndex(List<UpdatedField> fields, long endOffset) {
+        TableIndex buildIndex(List<String> fieldNames, long endOffset) {
             blockOffsets.add(endOffset);
             return new TableIndex(
-                    fields, docIds.size(), DocIdIndex.createIndex(docIds.toArray()), blockOffsets.toArray());
+                    fieldNames, docIds.size(), DocIdIndex.createIndex(docIds.toArray()), blockOffsets.toArray());
         }
     }
 }

@@ -59,8 +59,7 @@ public final class TableMerge {
     }
 
     TableIndex writeTable(IndexOutput output) throws IOException {
-        TableWriter writer =
-                new TableWriter(output, UpdatedField.mergeFields(tables).values());
+        TableWriter writer = new TableWriter(output, UpdateTable.collectFieldNames(tables));
         PriorityQueue<Input> queue = new PriorityQueue<>(tables.size()) {
             @Override
             protected boolean lessThan(Input left, Input right) {

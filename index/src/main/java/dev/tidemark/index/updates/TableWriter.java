@@ -3,12 +3,10 @@ package dev.tidemark.index.updates;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.IndexInput;
@@ -16,44 +14,34 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * The format of a table: the count of attributes, each with its name and bounds; the entries, each after its doc id's
+ * The format of a table: the count of attributes, and their names; the entries, each after its doc id's
  * distance from the previous one and its length; and a distance of 0.
  */
 final class TableWriter {
     private final IndexOutput output;
-    private final List<UpdatedField> fields;
     private final EntryCodec codec;
     private final TableIndex.Builder index = new TableIndex.Builder();
     private final ByteBuffersDataOutput entryBuffer = ByteBuffersDataOutput.newResettableInstance();
     private int lastDocId = -1;
 
-    TableWriter(IndexOutput output, Collection<UpdatedField> fields) throws IOException {
+    TableWriter(IndexOutput output, SortedSet<String> fieldNames) throws IOException {
         this.output = output;
-        this.fields = List.copyOf(fields);
-        codec = createCodec(this.fields);
-        output.writeVInt(fields.size());
-        for (UpdatedField field : fields) {
-            output.writeString(field.name());
-            output.writeLong(field.minimum());
-            output.writeLong(field.maximum());
+        codec = new EntryCodec(List.copyOf(fieldNames));
+        output.writeVInt(fieldNames.size());
+        for (String fieldName : fieldNames) {
+            output.writeString(fieldName);
         }
-    }
-
-    static EntryCodec createCodec(List<UpdatedField> fields) {
-        return new EntryCodec(fields.stream().map(UpdatedField::name).toList());
     }
 
     /** {@code updates} is keyed by doc id. */
     static TableIndex writeUpdates(IndexOutput output, IntObjectHashMap<IndexedUpdate> updates) throws IOException {
         int[] docIds = updates.keys().toArray();
         Arrays.sort(docIds);
-        Map<String, UpdatedField> fields = new TreeMap<>();
-        BiConsumer<String, Long> addValue =
-                (name, value) -> fields.merge(name, new UpdatedField(name, value, value), UpdatedField::widenBounds);
+        SortedSet<String> fieldNames = new TreeSet<>();
         for (int docId : docIds) {
-            updates.get(docId).docValues().forEach(addValue);
+            fieldNames.addAll(updates.get(docId).docValues().keySet());
         }
-        TableWriter writer = new TableWriter(output, fields.values());
+        TableWriter writer = new TableWriter(output, fieldNames);
         for (int docId : docIds) {
             writer.writeUpdate(docId, updates.get(docId));
         }
@@ -62,9 +50,9 @@ final class TableWriter {
 
     /** Reads a whole table from the current position of {@code input}. */
     static TableIndex scanTable(IndexInput input) throws IOException {
-        List<UpdatedField> fields = new ArrayList<>();
+        List<String> fieldNames = new ArrayList<>();
         for (int remainingCount = input.readVInt(); remainingCount > 0; remainingCount--) {
-            fields.add(new UpdatedField(input.readString(), input.readLong(), input.readLong()));
+            fieldNames.add(input.readString());
         }
         TableIndex.Builder index = new TableIndex.Builder();
         int docId = -1;
@@ -75,7 +63,7 @@ final class TableWriter {
             input.skipBytes(input.readVInt());
             offset = input.getFilePointer();
         }
-        return index.buildIndex(List.copyOf(fields), offset);
+        return index.buildIndex(List.copyOf(fieldNames), offset);
     }
 
     /** Returns whether the entries of {@code source} have this table's field numbers. */
@@ -108,6 +96,6 @@ final class TableWriter {
     TableIndex finishTable() throws IOException {
         long endOffset = output.getFilePointer();
         output.writeVInt(0);
-        return index.buildIndex(fields, endOffset);
+        return index.buildIndex(codec.fieldNames(), endOffset);
     }
 }

@@ -4,6 +4,8 @@ import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -43,7 +45,7 @@ public final class UpdateTable {
         this.bytes = bytes;
         this.fileName = fileName;
         this.file = file;
-        codec = TableWriter.createCodec(index.fields());
+        codec = new EntryCodec(index.fieldNames());
     }
 
     /** Returns a table on the heap. {@code updates} is keyed by doc id. */
@@ -80,8 +82,10 @@ public final class UpdateTable {
                 + (isOnHeap() ? getByteCount() : 0);
     }
 
-    List<UpdatedField> getFields() {
-        return index.fields();
+    static SortedSet<String> collectFieldNames(List<UpdateTable> tables) {
+        SortedSet<String> fieldNames = new TreeSet<>();
+        tables.forEach(table -> fieldNames.addAll(table.index.fieldNames()));
+        return fieldNames;
     }
 
     TableIndex getIndex() {

@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
@@ -19,7 +18,7 @@ public final class UpdateTables implements SegmentUpdates {
     public static final UpdateTables EMPTY = new UpdateTables(List.of());
 
     private final List<UpdateTable> tables;
-    private final Map<String, UpdatedField> fields;
+    private final Set<String> fieldNames;
 
     /** Reads the entries of documents in any order. Not thread-safe. */
     final class Lookup {
@@ -48,7 +47,7 @@ public final class UpdateTables implements SegmentUpdates {
     /** {@code tables} are oldest first. */
     UpdateTables(List<UpdateTable> tables) {
         this.tables = List.copyOf(tables);
-        fields = Map.copyOf(UpdatedField.mergeFields(tables));
+        fieldNames = Set.copyOf(UpdateTable.collectFieldNames(tables));
     }
 
     /** {@code updates} are those of a state that a writer has published, or that was opened from a commit. */
@@ -115,17 +114,7 @@ public final class UpdateTables implements SegmentUpdates {
 
     @Override
     public Set<String> getFieldNames() {
-        return fields.keySet();
-    }
-
-    @Override
-    public long getMinimum(String fieldName) {
-        return Objects.requireNonNull(fields.get(fieldName), fieldName).minimum();
-    }
-
-    @Override
-    public long getMaximum(String fieldName) {
-        return Objects.requireNonNull(fields.get(fieldName), fieldName).maximum();
+        return fieldNames;
     }
 
     @Override
