@@ -60,6 +60,7 @@ public final class LeadershipPolicy {
      * @param lastRound the last round that this node has completed as a leader
      * @param responsesByNode the recent status of each responsive log node, this one included
      * @param homeNodes the log nodes of the home region
+     * @param regionNodes those of this node's region
      */
     public record Observation(
             long term,
@@ -69,12 +70,17 @@ public final class LeadershipPolicy {
             @Nullable LeaderRound lastRound,
             ResourceDelays delays,
             Map<String, MemberStatusResponse> responsesByNode,
-            List<String> homeNodes) {}
+            List<String> homeNodes,
+            List<String> regionNodes) {}
 
     /** Two rounds that each time out for a dead node. Their loop can hang with the disk. */
     private static final Duration MAX_ROUND_AGE = Duration.ofMillis(2_500);
 
+    /** A handover to another region stops the writes for several round trips, and is later reversed. */
+    private static final int REMOTE_TOLERANCE_FACTOR = 4;
+
     private final String node;
+    private final ResourceDelays remoteTolerance;
     private final LongSupplier nanoClock;
     private final LeaderStallDetector stallDetector;
     private final SlowLeaderDetector slowLeaderDetector;
@@ -87,6 +93,7 @@ public final class LeadershipPolicy {
         this.nanoClock = nanoClock;
         stallDetector = new LeaderStallDetector(electionTimeout);
         slowLeaderDetector = new SlowLeaderDetector(electionTimeout);
+        remoteTolerance = ResourceDelays.computeTolerance(electionTimeout.multipliedBy(REMOTE_TOLERANCE_FACTOR));
         homePreference = new HomePreference(electionTimeout);
         connectivity = new LeaderConnectivity(nanoClock.getAsLong());
     }
@@ -166,8 +173,12 @@ public final class LeadershipPolicy {
     }
 
     private Optional<StepDown> pollSlowness(Observation observation, long nowNanos) {
+        Map<String, DelayReport> reportsByCandidate = collectCandidateReports(observation);
+        if (observation.delays().isWithin(remoteTolerance)) {
+            reportsByCandidate.keySet().retainAll(observation.regionNodes());
+        }
         List<String> successors = slowLeaderDetector.pollSuccessors(
-                observation.term(), observation.delays(), collectCandidateReports(observation), nowNanos);
+                observation.term(), observation.delays(), reportsByCandidate, nowNanos);
         // A drain would wait for the slow resource.
         return successors.isEmpty()
                 ? Optional.empty()

@@ -76,10 +76,15 @@ class LeadershipPolicyTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void returnsToASlowHomeOnlyAfterItsFaultHasEnded(long seed) {
+    void leavesHomeOnlyForLongDelaysAndReturnsAfterThem(long seed) {
         SimulatedGroup group = new SimulatedGroup(seed);
         group.homeNodes = List.of("log0");
-        group.faultsByNode.put("log0", group.drawFault());
+        group.faultsByNode.put("log0", new ResourceDelays(200_000, 0, 7_000, 0));
+        group.advanceMillis(60_000);
+        assertThat(group.transferCount)
+                .as("handovers to another region for short delays")
+                .isZero();
+        group.faultsByNode.put("log0", new ResourceDelays(1_000_000, 0, 0, 0));
         group.advanceMillis(300_000);
         assertThat(group.transferCount).isOne();
         group.faultsByNode.clear();
@@ -257,7 +262,10 @@ class LeadershipPolicyTest {
                     null,
                     drawDelays(node),
                     responses,
-                    homeNodes);
+                    homeNodes,
+                    NODES.stream()
+                            .filter(other -> homeNodes.contains(other) == homeNodes.contains(node))
+                            .toList());
         }
 
         private Map<String, MemberStatusResponse> collectResponses() {

@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus.member;
 
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.ThreadEventLoop;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +96,8 @@ final class LeadershipMonitor implements AutoCloseable {
                         supervisor.getLeaderMaintenance().getLastRound(),
                         delays,
                         peerPoller.collectResponses(),
-                        context.getTopology().listHomeLogNodes()))
+                        context.getTopology().listHomeLogNodes(),
+                        context.getTopology().listNodes(context.node().region(), Role.LOG)))
                 .map(stepDown -> new Decision(term, stepDown))
                 .ifPresent(decision -> executeDecision(member, led, decision));
         if (served == null || served.hasEnded()) {
@@ -156,7 +159,7 @@ final class LeadershipMonitor implements AutoCloseable {
         }
     }
 
-    /** Of the successors that the policy has named, those of the home region take precedence. */
+    /** Of the successors that the policy has named, those of the home region take precedence, and then those of this region. */
     private List<String> listSuccessors(long endedTerm) {
         Topology topology = context.getTopology();
         if (lastDecision == null
@@ -165,10 +168,13 @@ final class LeadershipMonitor implements AutoCloseable {
             return topology.listLogNodes();
         }
         List<String> successors = lastDecision.stepDown().successors();
-        List<String> homeSuccessors = topology.listHomeLogNodes().stream()
-                .filter(successors::contains)
-                .toList();
-        return homeSuccessors.isEmpty() ? successors : homeSuccessors;
+        return Stream.of(topology.homeRegion(), context.node().region())
+                .map(region -> topology.listNodes(region, Role.LOG).stream()
+                        .filter(successors::contains)
+                        .toList())
+                .filter(nodes -> !nodes.isEmpty())
+                .findFirst()
+                .orElse(successors);
     }
 
     private void scheduleSample() {
