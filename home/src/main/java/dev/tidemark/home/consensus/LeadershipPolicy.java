@@ -61,6 +61,7 @@ public final class LeadershipPolicy {
      * @param responsesByNode the recent status of each responsive log node, this one included
      * @param homeNodes the log nodes of the home region
      * @param regionNodes those of this node's region
+     * @param changingMembers whether this leader has a membership change in progress
      */
     public record Observation(
             long term,
@@ -71,7 +72,8 @@ public final class LeadershipPolicy {
             ResourceDelays delays,
             Map<String, MemberStatusResponse> responsesByNode,
             List<String> homeNodes,
-            List<String> regionNodes) {}
+            List<String> regionNodes,
+            boolean changingMembers) {}
 
     /** Two rounds that each time out for a dead node. Their loop can hang with the disk. */
     private static final Duration MAX_ROUND_AGE = Duration.ofMillis(2_500);
@@ -187,8 +189,11 @@ public final class LeadershipPolicy {
     }
 
     private Optional<StepDown> pollHomePreference(Observation observation, long nowNanos) {
+        // Ratis refuses a transfer during a membership change, and an election would abort that change.
+        Map<String, DelayReport> reportsByCandidate =
+                observation.changingMembers() ? Map.of() : collectCandidateReports(observation);
         List<String> successors = homePreference.pollSuccessors(
-                node, observation.term(), observation.delays(), collectCandidateReports(observation), nowNanos);
+                node, observation.term(), observation.delays(), reportsByCandidate, nowNanos);
         return successors.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new StepDown(

@@ -38,6 +38,10 @@ final class MembershipMonitor {
     private final MemberVersions versions;
     private final int maxMoveCount;
     private final Map<String, Long> planNanosByRegion = new HashMap<>();
+    private List<String> logNodes = List.of();
+
+    /** A catalog since which {@link #logNodes} has not changed. */
+    private long logNodesSeqNo;
 
     MembershipMonitor(LeaderTerm term, RegionMonitor regions) {
         this.loop = term.loop();
@@ -103,11 +107,15 @@ final class MembershipMonitor {
     /** A node's removal from Raft starts once it is drained or a spare. Until that has ended, a restart needs its answer. */
     private HomeMove.GroupStatus describeGroup(Catalog catalog) {
         Topology topology = catalog.topology();
+        if (!topology.listLogNodes().equals(logNodes)) {
+            logNodes = topology.listLogNodes();
+            logNodesSeqNo = catalog.seqNo();
+        }
         List<String> unavailableNodes = new ArrayList<>();
         List<String> leavingNodes = new ArrayList<>();
         for (NodeSpec node : topology.nodes()) {
             if (topology.servesAs(node, Role.LOG)) {
-                if (!isAvailable(node, catalog)) {
+                if (!isAvailable(node)) {
                     unavailableNodes.add(node.name());
                 }
             } else if (node.hasRole(Role.LOG) && !log.hasLeftGroup(node.name())) {
@@ -117,10 +125,10 @@ final class MembershipMonitor {
         return new HomeMove.GroupStatus(log.findLeader().orElse(""), unavailableNodes, leavingNodes);
     }
 
-    /** A relay that lacks {@code catalog} would not list a new log node as unavailable. */
-    private boolean isAvailable(NodeSpec node, Catalog catalog) {
+    /** A relay that lacks the catalog of a new log node would not list it as unavailable. */
+    private boolean isAvailable(NodeSpec node) {
         return regions.findRecentStatus(node.region())
-                .filter(status -> status.link().receivedSeqNo() >= catalog.seqNo()
+                .filter(status -> status.link().receivedSeqNo() >= logNodesSeqNo
                         && !status.unavailableNodes().contains(node.name()))
                 .isPresent();
     }

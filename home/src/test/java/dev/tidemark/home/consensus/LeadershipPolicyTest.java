@@ -62,6 +62,18 @@ class LeadershipPolicyTest {
     }
 
     @Test
+    void returnsHomeOnlyAfterAMembershipChange() {
+        SimulatedGroup group = new SimulatedGroup(1);
+        group.homeNodes = List.of("log2");
+        group.changingMembers = true;
+        group.advanceMillis(60_000);
+        assertThat(group.stepDowns).isEmpty();
+        group.changingMembers = false;
+        group.advanceMillis(5_500);
+        assertThat(group.leader).isEqualTo("log2");
+    }
+
+    @Test
     void doublesTheDelayOfEachReturnToAHomeThatKeepsFailing() {
         SimulatedGroup group = new SimulatedGroup(1);
         group.homeNodes = List.of("log2");
@@ -222,6 +234,7 @@ class LeadershipPolicyTest {
         UnaryOperator<MemberStatusResponse> followerImpairment = UnaryOperator.identity();
         String leader = "log0";
         List<String> homeNodes = NODES;
+        boolean changingMembers;
         int transferCount;
         private final Map<String, LeadershipPolicy> policiesByNode = new TreeMap<>();
         private long nowNanos;
@@ -265,7 +278,8 @@ class LeadershipPolicyTest {
                     homeNodes,
                     NODES.stream()
                             .filter(other -> homeNodes.contains(other) == homeNodes.contains(node))
-                            .toList());
+                            .toList(),
+                    changingMembers);
         }
 
         private Map<String, MemberStatusResponse> collectResponses() {

@@ -36,7 +36,7 @@ final class LeaderMaintenance {
     private final MemberIncarnations incarnations;
     private final RaftTimeouts timeouts;
     private final FollowerLagTracker followerLag = new FollowerLagTracker();
-    private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
+    private volatile CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> statusRound = CompletableFuture.completedFuture(null);
     private List<MemberId> pendingMembers = List.of();
     private long lastPollNanos;
@@ -84,6 +84,11 @@ final class LeaderMaintenance {
         return led.equals(removalTerm);
     }
 
+    /** Thread-safe. */
+    boolean isChangingMembers() {
+        return !membershipChange.isDone();
+    }
+
     void maintainGroup(RatisMember member) throws IOException {
         // No node joins while one reports a later term than the leader, and an inactive node sends no Raft message.
         long reportedTerm = inactiveNodeTerm;
@@ -117,7 +122,7 @@ final class LeaderMaintenance {
     private CompletableFuture<?> updateMembership(RatisMember member, TermAppends led) {
         Topology topology = context.getTopology();
         List<String> logNodes = topology.listLogNodes();
-        boolean isChangePending = !membershipChange.isDone();
+        boolean isChangePending = isChangingMembers();
         return StatusRound.pollAsLeader(
                         context, incarnations, logNodes, member.getIdentity(), member.listAppliedMembers())
                 .thenAcceptAsync(

@@ -97,7 +97,8 @@ final class LeadershipMonitor implements AutoCloseable {
                         delays,
                         peerPoller.collectResponses(),
                         context.getTopology().listHomeLogNodes(),
-                        context.getTopology().listNodes(context.node().region(), Role.LOG)))
+                        context.getTopology().listNodes(context.node().region(), Role.LOG),
+                        supervisor.getLeaderMaintenance().isChangingMembers()))
                 .map(stepDown -> new Decision(term, stepDown))
                 .ifPresent(decision -> executeDecision(member, led, decision));
         if (served == null || served.hasEnded()) {
