@@ -1,8 +1,8 @@
 # Postings that are searched from mapped files
 
 2027-01-09. **Decision:** one list per term and field, of 16-bit doc ids behind a bucket directory, with a hashed dictionary. The same
-bytes serve the batch executor, Lucene's cursors and merges. Live document frequencies are counters that each deletion updates.
-The [reader and writer](mapped-postings/format) exist, with [tests](mapped-postings/test/MappedPostingsFormatTest.java), but are not yet in the product.
+bytes serve the batch executor, Lucene's cursors and merges. The format is in the package `index.postings`.
+[text-executor.md](text-executor.md) has what changed in the product: the dictionary, the verification and the live frequencies. The experiments below run at commit `e793b852`.
 [shard-storage.md](shard-storage.md) has the rest of the shard.
 
 ## The problem
@@ -129,12 +129,7 @@ The sample repeats its 4,000 searches, which favors that method.
 - **An exponential search in `seekCeil`** left fuzzy expansion at 2.3 times Lucene's cost, from 3.6 on a smaller index.
 - [live-statistics.md](live-statistics.md) rejected analyzing deleted documents. Beside the new search, counting would double the cost.
 
-## Moving it into the product
-
-- Copy `format/` and `test/` to the package `index.postings`, and `META-INF` to the resources. The compiler and the tests need `--add-modules=jdk.incubator.vector`, and the lint profile needs `-Xlint:-incubating`.
-- `VerifyingInput` must implement `MappedFile`, and `maxChunkSize` must exceed the largest file.
-- `_id` keeps Lucene's format: here a unique term takes over 50 bytes.
-- `MergeCodec` uses `MergedFields` only up to 8 million documents, and the signatures for fuzzy words are in the cache that this replaces. Both need a successor.
+## Limits
 
 Not measured: 40 million listings, merges above 1.5 million, searches over many segments, real text, files that are not in the page cache, and the Vector API before the optimizing compiler has run.
 Buckets are sized for vectors of 64 bytes, and a longer bucket than the vector takes a binary search. Try smaller buckets on AVX2 and ARM before the format is released.

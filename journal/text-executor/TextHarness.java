@@ -21,7 +21,7 @@ import org.apache.lucene.search.IndexSearcher;
 
 /**
  * Measures one thread's CPU per search, from parsing to serializing, on shards of ../search-cost/ShardBuilder.java. Each
- * search is generated anew, and writes arrive between ticks. It compiles against release 0.3.0 too. Arguments: the shards'
+ * search is generated anew, and writes arrive between ticks. Its imports are those of release 0.3.0. Arguments: the shards'
  * directory, and then pairs of a workload and its searches per round. A workload is "mix", or a pattern of names in
  * ../review-requests.jsonl. The first round of four is not printed.
  */
