@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.paths.FieldCodec;
+
 import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.paths.PathVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
@@ -56,12 +58,10 @@ final class ColumnPlan extends Plan {
             }
         }
         PathVersion paths = segment.findPaths();
-        if (column != null
-                && !column.isMonotonic()
-                && paths != null
-                && paths.findColumn(condition.fieldName()) != null) {
-            return createRowMatcher(
-                    new ColumnClauses(workspace, condition, paths, column.getCodec()), column, range, leadCost);
+        // A build may have changed the layout since findColumn, so the codec must be that of these paths.
+        FieldCodec codec = paths == null ? null : paths.findCodec(condition.fieldName());
+        if (column != null && !column.isMonotonic() && paths != null && codec != null) {
+            return createRowMatcher(new ColumnClauses(workspace, condition, paths, codec), column, range, leadCost);
         }
         long maxCandidateCount = Math.min(
                 CANDIDATES_PER_RANDOM_READ * leadCost, (range.end() - range.start()) / SCANNED_DOCUMENTS_PER_CANDIDATE);

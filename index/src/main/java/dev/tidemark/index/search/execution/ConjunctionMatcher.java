@@ -12,7 +12,7 @@ final class ConjunctionMatcher extends Matcher {
      */
     private static final int MAX_DENSE_SPACING = 120;
 
-    /** By ascending {@link #getTestRank}, with at most one {@link RowMatcher}. */
+    /** By ascending {@link #getTestRank}. Clauses on the same rows are one {@link RowMatcher}. */
     private final Matcher[] clauses;
 
     // The intersection of the clauses that are intervals.
@@ -67,7 +67,7 @@ final class ConjunctionMatcher extends Matcher {
             boolean leftFirst = rightIndex == right.length
                     || (leftIndex < left.length && left[leftIndex].getTestRank() <= right[rightIndex].getTestRank());
             Matcher next = leftFirst ? left[leftIndex++] : right[rightIndex++];
-            if (count > 0 && merged[count - 1] instanceof RowMatcher rows && next instanceof RowMatcher otherRows) {
+            if (count > 0 && merged[count - 1] instanceof RowMatcher rows && next instanceof RowMatcher otherRows && rows.sharesRows(otherRows)) {
                 merged[count - 1] = rows.addClauses(otherRows);
             } else {
                 merged[count++] = next;

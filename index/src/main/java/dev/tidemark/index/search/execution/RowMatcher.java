@@ -87,6 +87,11 @@ final class RowMatcher extends Matcher {
                 + (streamed ? scanNanos * readRatio : scanNanos + matchCount * Costs.SORT_NANOS);
     }
 
+    /** A build may replace the table, and its layout, between the openings of two clauses. */
+    boolean sharesRows(RowMatcher other) {
+        return rows.equals(other.rows);
+    }
+
     RowMatcher addClauses(RowMatcher other) {
         List<RowClause> merged = new ArrayList<>(clauses);
         merged.addAll(other.clauses);
