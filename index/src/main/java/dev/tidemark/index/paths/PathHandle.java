@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** A state's reference to its {@link PathVersion}, which builds, evictions and expiry replace. Thread-safe. */
 public final class PathHandle {
     /** Smaller credits are sampled, so that search threads rarely write to shared memory. */
-    private static final int CREDIT_QUANTUM_NANOS = 1 << 17;
+    private static final int CREDIT_QUANTUM_NANOS = 1 << 20;
 
     // The estimated saving of one use of a column: opening doc values, and reads in proportion to the segment's size.
     private static final int COLUMN_OPENING_NANOS = 2000;

@@ -76,7 +76,7 @@ record ColumnClauses(Workspace workspace, ColumnCondition condition, PathVersion
                 selectivity,
                 points == null
                         ? List.of(absentCopy)
-                        : List.of(absentCopy, new RowSource.Index(matchCount, false, points)));
+                        : List.of(absentCopy, new RowSource.Index(matchCount, 0, points)));
     }
 
     private RowSource.@Nullable Copy findCells(PathKey path) {
@@ -91,7 +91,11 @@ record ColumnClauses(Workspace workspace, ColumnCondition condition, PathVersion
             slices[i] =
                     Math.max(i == 0 ? 0 : slices[i - 1], copy.getStartSlot(PathVersion.computeCell(keys[i]) + i % 2));
         }
-        return RowSource.createCopy(path, false, copy.getSlots(), slices);
+        long rowCount = 0;
+        for (int i = 0; i < slices.length; i += 2) {
+            rowCount += slices[i + 1] - slices[i];
+        }
+        return new RowSource.Copy(path, rowCount, false, copy.getSlots(), () -> slices);
     }
 
     private RowSource.@Nullable Copy findBlocks(PathKey path) {

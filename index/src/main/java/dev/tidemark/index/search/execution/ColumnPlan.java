@@ -31,8 +31,15 @@ final class ColumnPlan extends Plan {
     /** Gathering one candidate costs about as much as scanning this many values. */
     private static final int SCANNED_DOCUMENTS_PER_CANDIDATE = 8;
 
+    /** Scanning more matches than this for each candidate of another clause costs more than testing the candidates. */
+    private static final int MAX_MATCHES_PER_CANDIDATE = (int) (Costs.CANDIDATE_NANOS / Costs.ROW_SCAN_NANOS);
+
     private final ColumnCondition condition;
     private final @Nullable Plan points;
+
+    // The share of the matches in the largest segment that has estimated it, and that segment's size.
+    private double selectivity = Double.NaN;
+    private int sampledDocCount;
 
     /** {@code points} has the same matches, and is null if the field is not indexed. */
     ColumnPlan(ColumnCondition condition, @Nullable Plan points, float score) {
@@ -90,9 +97,14 @@ final class ColumnPlan extends Plan {
         Plan plan = segment.getState().hasUpdates(condition.fieldName()) ? null : points;
         IOSupplier<@Nullable Matcher> pointsOpener =
                 plan == null ? null : () -> plan.openMatcher(range, segment.getMaxDoc(), 0);
-        RowClause clause = leadCost > MIN_COST_FOR_SEARCH
+        boolean mayLead = leadCost > MIN_COST_FOR_SEARCH && !(selectivity * segment.getMaxDoc() > MAX_MATCHES_PER_CANDIDATE * (double) leadCost);
+        RowClause clause = mayLead
                 ? clauses.createClause(tests.conditions(), pointsOpener)
-                : new RowClause(condition.fieldName(), tests.conditions(), 0.5, List.of());
+                : new RowClause(condition.fieldName(), tests.conditions(), Double.isNaN(selectivity) ? 0.5 : selectivity, List.of());
+        if (mayLead && segment.getMaxDoc() > sampledDocCount) {
+            sampledDocCount = segment.getMaxDoc();
+            selectivity = clause.selectivity();
+        }
         Matcher rows = new RowMatcher(workspace, segment, clauses.paths().getRows(), List.of(clause));
         return tests.exact()
                 ? rows

@@ -101,7 +101,7 @@ final class ConjunctionMatcher extends Matcher {
     }
 
     @Override
-    public double planLead(DocRange range, long neededMatchCount) {
+    public double planLead(DocRange range, long neededMatchCount) throws IOException {
         int maxDoc = range.segment().getMaxDoc();
         double readRatio = estimateReadRatio(range, neededMatchCount);
         double firstNanos = Math.min(clauses[0].getCost(), maxDoc) * readRatio * Costs.CANDIDATE_NANOS;
@@ -114,8 +114,17 @@ final class ConjunctionMatcher extends Matcher {
         double rivalNanos = rows.equals(clauses[0]) ? Double.POSITIVE_INFINITY : firstNanos;
         double rowNanos = testNanos + rows.chooseSource(clipRange(range), readRatio, rivalNanos - testNanos);
         lead = rowNanos < rivalNanos ? rows : clauses[0];
-        omitsDeletedDocuments = lead.equals(rows) || rows.tryOmitDeletedDocuments();
+        omitsDeletedDocuments = lead.equals(rows) || rows.planTests(estimateCandidateCount(rows, maxDoc));
         return Math.min(rowNanos, rivalNanos);
+    }
+
+    /** Estimates the documents of the whole segment that pass the clauses before {@code tested}. */
+    private double estimateCandidateCount(Matcher tested, int maxDoc) {
+        double count = maxDoc;
+        for (int i = 0; !clauses[i].equals(tested); i++) {
+            count *= clauses[i].estimateSelectivity(maxDoc);
+        }
+        return count;
     }
 
     private DocRange clipRange(DocRange range) {

@@ -9,7 +9,16 @@ public final class Costs {
     public static final double ROW_SCAN_NANOS = 0.5;
 
     /** Reading one word of a row at a random doc id, in a batch. */
-    static final double ROW_READ_NANOS = 6;
+    static final double ROW_READ_NANOS = 12;
+
+    /** Looking one doc id up in one posting list. */
+    static final double PROBE_NANOS = 3;
+
+    /** The cache misses at the start of a posting list. */
+    static final double LIST_OPENING_NANOS = 500;
+
+    /** Computing the checksum of one byte of a mapped file. */
+    static final double VERIFIED_BYTE_NANOS = 0.05;
 
     /** Sorting one match of a copy by its doc id. */
     static final double SORT_NANOS = 8;

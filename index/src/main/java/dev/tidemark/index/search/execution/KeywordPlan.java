@@ -99,7 +99,7 @@ final class KeywordPlan extends Plan {
         }
         FieldCodec codec = paths == null ? null : paths.findCodec(fieldName);
         segment.addCredit(new PathKey(PathKey.Kind.FIELD, fieldName), (long)
-                (Math.min(leadCost, docFreq) * Costs.ROW_READ_NANOS));
+                (Math.min(leadCost, docFreq) * Costs.PROBE_NANOS));
         if (paths == null || codec == null) {
             return postings.openMatcher(range, leadCost, 0);
         }
@@ -109,7 +109,7 @@ final class KeywordPlan extends Plan {
                 List.of(RowCondition.createSet(codec.getField(), codes)),
                 (double) docFreq / segment.getMaxDoc(),
                 List.of(
-                        new RowSource.Index(docFreq, true, () -> postings.openMatcher(range, leadCost, 0)),
+                        new RowSource.Index(docFreq, terms.size(), () -> postings.openMatcher(range, leadCost, 0)),
                         createCopySource(paths, codes, docFreq)));
         return new RowMatcher(workspace, segment, paths.getRows(), List.of(clause));
     }
@@ -148,8 +148,10 @@ final class KeywordPlan extends Plan {
         if (copy == null) {
             return new RowSource.AbsentCopy(path, docFreq, true);
         }
-        int[] slices = new int[2 * codes.length];
-        Arrays.setAll(slices, i -> copy.getStartSlot((int) codes[i / 2] + i % 2));
-        return RowSource.createCopy(path, true, copy.getSlots(), slices);
+        return new RowSource.Copy(path, docFreq, true, copy.getSlots(), () -> {
+            int[] slices = new int[2 * codes.length];
+            Arrays.setAll(slices, i -> copy.getStartSlot((int) codes[i / 2] + i % 2));
+            return slices;
+        });
     }
 }

@@ -46,7 +46,7 @@ public abstract class Matcher implements Lead {
      * Chooses how to lead through {@code range} until there are {@code neededMatchCount} matches, and returns the estimated
      * nanoseconds. It is optional, and precedes the first window. Later windows must lie in {@code range}.
      */
-    public double planLead(DocRange range, long neededMatchCount) {
+    public double planLead(DocRange range, long neededMatchCount) throws IOException {
         return Math.min(cost, range.segment().getMaxDoc())
                 * estimateReadRatio(range, neededMatchCount)
                 * Costs.CANDIDATE_NANOS;

@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.execution;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.List;
 
 /**
@@ -7,4 +9,13 @@ import java.util.List;
  *
  * @param selectivity an estimate of the share of the rows that match
  */
-record RowClause(String fieldName, List<RowCondition> conditions, double selectivity, List<RowSource> sources) {}
+record RowClause(String fieldName, List<RowCondition> conditions, double selectivity, List<RowSource> sources) {
+    RowSource.@Nullable Index findPostings() {
+        for (RowSource source : sources) {
+            if (source instanceof RowSource.Index index && index.isStreamed()) {
+                return index;
+            }
+        }
+        return null;
+    }
+}

@@ -31,6 +31,9 @@ final class RowMatcher extends Matcher {
     /** The result of {@link #chooseSource}. */
     private record Choice(RowSource source, DocRange range) {}
 
+    /** The clauses that {@code batchFilter} omits. */
+    private final List<Matcher> probes = new ArrayList<>(0);
+
     private @Nullable Choice choice;
     private @Nullable Lead lead;
     private @Nullable RowFilter batchFilter;
@@ -68,7 +71,7 @@ final class RowMatcher extends Matcher {
         return switch (source) {
             case RowSource.Table _ -> rows.rowCount() * readRatio * Costs.ROW_SCAN_NANOS;
             case RowSource.Index index ->
-                index.streamed()
+                index.isStreamed()
                         ? index.rowCount() * readRatio * Costs.CANDIDATE_NANOS
                         : Costs.POINTS_OPENING_NANOS + index.rowCount() * (Costs.SORT_NANOS + Costs.CANDIDATE_NANOS);
             case RowSource.Copy copy ->
@@ -182,7 +185,7 @@ final class RowMatcher extends Matcher {
     @Override
     public boolean isStreamed() {
         return switch (getChoice().source()) {
-            case RowSource.Index index -> index.streamed();
+            case RowSource.Index index -> index.isStreamed();
             case RowSource.Copy copy -> copy.streamed();
             case RowSource.Table _, RowSource.AbsentCopy _ -> true;
         };
@@ -236,7 +239,7 @@ final class RowMatcher extends Matcher {
     }
 
     private Lead openIndex(RowSource.Index index) throws IOException {
-        Matcher candidates = Objects.requireNonNullElse(index.opener().get(), new IntervalMatcher(workspace, 0, 0));
+        Matcher candidates = openPostings(index);
         RowFilter filter = createFilter(null, index, false);
         return new Lead() {
             @Override
@@ -266,21 +269,56 @@ final class RowMatcher extends Matcher {
         return filter;
     }
 
-    /** Makes {@link #retainMatches} drop deleted documents if it reads their liveness bits anyway; returns whether it does. */
-    boolean tryOmitDeletedDocuments() {
-        boolean readsLiveness = false;
+    /**
+     * Prepares {@link #retainMatches} for another lead, which leaves about {@code candidateCount} documents in the whole segment.
+     * A clause is probed in its postings if that saves more than it costs in reads of rows. Returns whether the test
+     * drops deleted documents, which it does if it reads their liveness bits anyway.
+     */
+    boolean planTests(double candidateCount) throws IOException {
+        RowFilter filter = new RowFilter(workspace, rows, null);
+        boolean readsRows = false;
         for (RowClause clause : clauses) {
-            readsLiveness |= clause.conditions().getFirst().field().columnIndex() == PackedField.LIVENESS.columnIndex();
+            readsRows |= clause.findPostings() == null;
         }
-        batchFilter = createFilter(null, TABLE, readsLiveness);
+        boolean readsLiveness = false;
+        double count = candidateCount;
+        for (RowClause clause : clauses) {
+            RowSource.Index postings = clause.findPostings();
+            double savedNanos = count * Costs.ROW_READ_NANOS * (readsRows ? 1 - clause.selectivity() : 1);
+            if (postings != null && estimateProbeNanos(postings, count) < savedNanos) {
+                probes.add(openPostings(postings));
+                count *= clause.selectivity();
+            } else {
+                clause.conditions().forEach(filter::addCondition);
+                readsRows = true;
+                readsLiveness |= clause.conditions().getFirst().field().columnIndex() == PackedField.LIVENESS.columnIndex();
+            }
+        }
+        if (readsLiveness) {
+            filter.addCondition(RowCondition.LIVE);
+        }
+        batchFilter = filter;
         return readsLiveness;
     }
 
+    private double estimateProbeNanos(RowSource.Index postings, double candidateCount) {
+        double byteCount = Math.min(2.5 * postings.rowCount(), (double) postings.listCount() * rows.rowCount() / Byte.SIZE);
+        return postings.listCount() * (Costs.LIST_OPENING_NANOS + candidateCount * Costs.PROBE_NANOS) + byteCount * Costs.VERIFIED_BYTE_NANOS;
+    }
+
+    private Matcher openPostings(RowSource.Index index) throws IOException {
+        return Objects.requireNonNullElse(index.opener().get(), new IntervalMatcher(workspace, 0, 0));
+    }
+
     @Override
-    public int retainMatches(int[] docIds, int count) {
+    public int retainMatches(int[] docIds, int count) throws IOException {
         if (batchFilter == null) {
             batchFilter = createFilter(null, TABLE, false);
         }
-        return batchFilter.retainDocuments(docIds, count);
+        int retainedCount = count;
+        for (int i = 0; i < probes.size() && retainedCount > 0; i++) {
+            retainedCount = probes.get(i).retainMatches(docIds, retainedCount);
+        }
+        return batchFilter.retainDocuments(docIds, retainedCount);
     }
 }

@@ -14,13 +14,19 @@ sealed interface RowSource {
     /**
      * Postings or Lucene's points, whose rows are read from the table.
      *
-     * @param streamed whether a part of the doc ids costs only its share
+     * @param listCount the number of posting lists; 0 for points
      */
-    record Index(long rowCount, boolean streamed, IOSupplier<@Nullable Matcher> opener) implements RowSource {}
+    record Index(long rowCount, int listCount, IOSupplier<@Nullable Matcher> opener) implements RowSource {
+        /** Returns whether a part of the doc ids costs only its share. */
+        boolean isStreamed() {
+            return listCount > 0;
+        }
+    }
 
     /**
      * Slices of a copy of the rows.
      *
+     * @param rowCount an upper bound of the slots in the slices
      * @param streamed whether the doc ids ascend within each slice
      * @param slices supplies pairs of a start and an end slot
      */
@@ -36,13 +42,5 @@ sealed interface RowSource {
             case Index _ -> AccessMethod.INDEX_SCAN;
             case Copy copy -> copy.streamed() ? AccessMethod.GROUP_SCAN : AccessMethod.SORTED_SLICES;
         };
-    }
-
-    static Copy createCopy(PathKey path, boolean streamed, SlotTable.Version slots, int[] slices) {
-        long rowCount = 0;
-        for (int i = 0; i < slices.length; i += 2) {
-            rowCount += slices[i + 1] - slices[i];
-        }
-        return new Copy(path, rowCount, streamed, slots, () -> slices);
     }
 }
