@@ -30,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 public final class ShardBenchmark {
     static final int LISTING_COUNT = Integer.getInteger("listingCount", 3_000_000);
     static final int SHARD_COUNT = Integer.getInteger("shardCount", 1);
+    static final int THREAD_COUNT = Integer.getInteger("threadCount", 1);
     static final ListingGenerator LISTINGS = new ListingGenerator(7, LISTING_COUNT);
     static final SearchLimits LIMITS = SearchLimits.readLimits(Settings.DEFAULTS);
     static final Layout LAYOUT = Layouts.parseLayout(
@@ -39,6 +40,7 @@ public final class ShardBenchmark {
     record Request(String className, byte[] body) {}
 
     final ThreadEventLoop loop = new ThreadEventLoop("loop");
+    final Executor searchThreads = Executors.newCachedThreadPool();
     final LuceneNodeStorage storage;
     final SearchNode node;
     final List<WrittenShard> shards = new ArrayList<>();
@@ -79,7 +81,7 @@ public final class ShardBenchmark {
         SearchGenerator generator = new SearchGenerator(LISTINGS);
         long endNanos = System.nanoTime() + Integer.getInteger("warmUpSeconds", 40) * 1_000_000_000L;
         for (int seed = 1000; System.nanoTime() < endNanos; seed++) {
-            measurePass(createRequests(source, generator, seed, 1000));
+            measureConcurrently(createRequests(source, generator, seed, 1000));
             if (seed < 1005) {
                 node.accelerateWarmUp();
             }
@@ -87,12 +89,23 @@ public final class ShardBenchmark {
         Map<String, List<Long>> microsByClass = new TreeMap<>();
         Thread.ofPlatform().name("measured").start(() -> {
             for (int seed = 0; seed < Integer.getInteger("passCount", 3); seed++) {
-                measurePass(createRequests(source, generator, seed, Integer.getInteger("requestCount", 8000))).forEach((name, nanos) ->
+                measureConcurrently(createRequests(source, generator, seed, Integer.getInteger("requestCount", 8000))).forEach((name, nanos) ->
                         microsByClass.computeIfAbsent(name, _ -> new ArrayList<>()).add(Math.round(nanos.getAverage() / 1000)));
             }
         }).join();
         System.out.println(source + ", segments " + shards.getFirst().listSegmentSizes() + ", CPU µs per pass:");
         microsByClass.forEach((name, micros) -> System.out.printf("%-20s %s%n", name, micros));
+    }
+
+    /** Divides {@code requests} among as many threads as the property threadCount says. */
+    Map<String, LongSummaryStatistics> measureConcurrently(List<Request> requests) {
+        List<CompletableFuture<Map<String, LongSummaryStatistics>>> parts = IntStream.range(1, THREAD_COUNT)
+                .mapToObj(i -> requests.subList(requests.size() * i / THREAD_COUNT, requests.size() * (i + 1) / THREAD_COUNT))
+                .map(part -> CompletableFuture.supplyAsync(() -> measurePass(part), searchThreads))
+                .toList();
+        Map<String, LongSummaryStatistics> nanosByClass = measurePass(requests.subList(0, requests.size() / THREAD_COUNT));
+        parts.forEach(part -> part.join().forEach((name, nanos) -> nanosByClass.computeIfAbsent(name, _ -> new LongSummaryStatistics()).combine(nanos)));
+        return nanosByClass;
     }
 
     Map<String, LongSummaryStatistics> measurePass(List<Request> requests) {

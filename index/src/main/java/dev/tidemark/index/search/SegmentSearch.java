@@ -83,6 +83,7 @@ final class SegmentSearch {
         private final HitSelector.SegmentSelector candidates = selector.openSegment(segment, segmentIndex);
         private final @Nullable Query filter;
         private final int rangeEnd;
+        private final int competitiveStart;
         private final int competitiveEnd;
         private int from;
         private boolean counted;
@@ -98,6 +99,7 @@ final class SegmentSearch {
             this.rangeEnd = rangeEnd;
             this.counted = counted;
             from = start;
+            competitiveStart = candidates.findCompetitiveStart();
             competitiveEnd = candidates.findCompetitiveEnd();
             if (hasRemainder()) {
                 openMatcher();
@@ -112,16 +114,20 @@ final class SegmentSearch {
             return aggregations != null || needsCount();
         }
 
+        private int getStart() {
+            return needsEveryMatch() ? from : Math.max(from, competitiveStart);
+        }
+
         private int getEnd() {
             return needsEveryMatch() ? rangeEnd : Math.min(rangeEnd, competitiveEnd);
         }
 
         private boolean hasRemainder() {
-            return from < getEnd() && (needsEveryMatch() || candidates.isCompetitive());
+            return getStart() < getEnd() && (needsEveryMatch() || candidates.isCompetitive());
         }
 
         private DocRange getRemainder() {
-            return new DocRange(segment, from, getEnd());
+            return new DocRange(segment, getStart(), getEnd());
         }
 
         void searchDocuments() throws IOException {
@@ -143,6 +149,7 @@ final class SegmentSearch {
                 if (lead == null || (openingCost == readCost && trySearchBands(lead))) {
                     break;
                 }
+                from = getStart();
                 int to = Math.min(getEnd(), lead.findWindowEnd(from, batchSize));
                 int count = lead.readLiveMatches(segment, from, to, docIds);
                 if (count > 0) {
@@ -257,7 +264,9 @@ final class SegmentSearch {
             if (aggregations != null) {
                 aggregations.collectDocuments(docIds, matchCount);
             }
-            boolean competitive = candidates.isCompetitive() && docIds[0] < competitiveEnd;
+            boolean competitive = candidates.isCompetitive()
+                    && docIds[matchCount - 1] >= competitiveStart
+                    && docIds[0] < competitiveEnd;
             int count = matchCount;
             if (postFilter != null && (competitive || needsCount())) {
                 hitFilter = hitFilter == null ? postFilter.filter().openFilter(segment) : hitFilter;

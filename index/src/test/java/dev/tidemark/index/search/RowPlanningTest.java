@@ -1,5 +1,7 @@
 package dev.tidemark.index.search;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.paths.CopyLeases;
 import dev.tidemark.index.paths.ForcedPaths;
@@ -8,12 +10,14 @@ import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.execution.AccessMethod;
 import dev.tidemark.index.search.execution.DocRange;
+import dev.tidemark.index.search.execution.Matcher;
 import dev.tidemark.index.search.execution.Plan;
 import dev.tidemark.index.search.execution.QueryPlanner;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.query.dsl.ColumnQuery;
+import dev.tidemark.query.dsl.NumericRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -24,23 +28,22 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tidemark.index.search.execution.Matcher;
-import dev.tidemark.query.dsl.NumericRange;
-
 class RowPlanningTest {
     private final RandomListings listings = new RandomListings(new Random(1), 0);
 
     @Test
     void findsABooleanInItsGroupedCopy(@TempDir Path directory) throws IOException {
-        try (ReplicaFixture replica = createReplica(directory); ShardView view = replica.openView(); ShardView reference = listings.openReferenceView()) {
+        try (ReplicaFixture replica = createReplica(directory);
+                ShardView view = replica.openView();
+                ShardView reference = listings.openReferenceView()) {
             forcePaths(replica, List.of("sold"));
             String body = "{'query': {'bool': {'filter': {'term': {'sold': true}}}}, 'sort': ['views']}";
             ExhaustiveSearch expected = new ExhaustiveSearch(body, List.of(reference));
             Workspace.getCurrent().usedMethods.clear();
 
-            expected.checkResponse(RandomShards.executeSearch(body, List.of(view), replica.cache, replica.aggregationCache), "grouped");
+            expected.checkResponse(
+                    RandomShards.executeSearch(body, List.of(view), replica.cache, replica.aggregationCache),
+                    "grouped");
 
             assertThat(Workspace.getCurrent().usedMethods).contains(AccessMethod.GROUP_SCAN);
         }
@@ -48,15 +51,20 @@ class RowPlanningTest {
 
     @Test
     void intersectsClausesThatWereOpenedBeforeAndAfterANewLayout(@TempDir Path directory) throws IOException {
-        try (ReplicaFixture replica = createReplica(directory); ShardView view = replica.openView(); CopyLeases.Lease _ = replica.cache.openLease()) {
+        try (ReplicaFixture replica = createReplica(directory);
+                ShardView view = replica.openView();
+                CopyLeases.Lease _ = replica.cache.openLease()) {
             forcePaths(replica, List.of("views"));
-            CachedSegment segment = RandomShards.listSegments(List.of(view), replica.cache).getFirst().data();
+            CachedSegment segment = RandomShards.listSegments(List.of(view), replica.cache)
+                    .getFirst()
+                    .data();
             DocRange range = new DocRange(segment, 0, Workspace.BATCH_SIZE);
             Workspace.getCurrent().startSearch(() -> {}, _ -> {});
             QueryPlanner planner = new QueryPlanner(new LiveSearcher(view.getSearcher(), segment.getShard(), () -> {}));
             Plan views = planner.createPlan(new ColumnQuery(new NumericRange("views", 5, 100), false), false);
             Plan sizes = planner.createPlan(new ColumnQuery(new NumericRange("sizes", 0, 5), false), false);
-            RowTable.Version earlierRows = Objects.requireNonNull(segment.findPaths()).getRows();
+            RowTable.Version earlierRows =
+                    Objects.requireNonNull(segment.findPaths()).getRows();
             Matcher earlier = Objects.requireNonNull(views.openMatcher(range, 0, 0));
 
             forcePaths(replica, List.of("sizes"));
@@ -68,7 +76,8 @@ class RowPlanningTest {
     }
 
     private ReplicaFixture createReplica(Path directory) throws IOException {
-        ReplicaFixture replica = new ReplicaFixture(directory, listings.layout, new AccessPathManager.Limits(1 << 30, 1 << 30, 1));
+        ReplicaFixture replica =
+                new ReplicaFixture(directory, listings.layout, new AccessPathManager.Limits(1 << 30, 1 << 30, 1));
         replica.applyRecords(listings.createWrites(5000, 1_000_000, false), ShardWriter.Mode.BACKFILL);
         forcePaths(replica, List.of("views"));
         return replica;
@@ -82,6 +91,8 @@ class RowPlanningTest {
 
     private static int[] listMatches(Plan filter, Matcher lead, DocRange range) throws IOException {
         int[] docIds = IntStream.range(range.start(), range.end()).toArray();
-        return Arrays.copyOf(docIds, Objects.requireNonNull(filter.filterMatcher(lead, range, 0)).retainMatches(docIds, docIds.length));
+        return Arrays.copyOf(
+                docIds,
+                Objects.requireNonNull(filter.filterMatcher(lead, range, 0)).retainMatches(docIds, docIds.length));
     }
 }

@@ -74,9 +74,7 @@ record ColumnClauses(Workspace workspace, ColumnCondition condition, PathVersion
                 path.fieldName(),
                 conditions,
                 selectivity,
-                points == null
-                        ? List.of(absentCopy)
-                        : List.of(absentCopy, new RowSource.Index(matchCount, 0, points)));
+                points == null ? List.of(absentCopy) : List.of(absentCopy, new RowSource.Index(matchCount, 0, points)));
     }
 
     private RowSource.@Nullable Copy findCells(PathKey path) {

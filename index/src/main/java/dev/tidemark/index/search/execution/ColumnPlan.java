@@ -1,8 +1,7 @@
 package dev.tidemark.index.search.execution;
 
-import dev.tidemark.index.paths.FieldCodec;
-
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.FieldCodec;
 import dev.tidemark.index.paths.PathVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.query.dsl.ColumnCondition;
@@ -97,10 +96,15 @@ final class ColumnPlan extends Plan {
         Plan plan = segment.getState().hasUpdates(condition.fieldName()) ? null : points;
         IOSupplier<@Nullable Matcher> pointsOpener =
                 plan == null ? null : () -> plan.openMatcher(range, segment.getMaxDoc(), 0);
-        boolean mayLead = leadCost > MIN_COST_FOR_SEARCH && !(selectivity * segment.getMaxDoc() > MAX_MATCHES_PER_CANDIDATE * (double) leadCost);
+        boolean mayLead = leadCost > MIN_COST_FOR_SEARCH
+                && !(selectivity * segment.getMaxDoc() > MAX_MATCHES_PER_CANDIDATE * (double) leadCost);
         RowClause clause = mayLead
                 ? clauses.createClause(tests.conditions(), pointsOpener)
-                : new RowClause(condition.fieldName(), tests.conditions(), Double.isNaN(selectivity) ? 0.5 : selectivity, List.of());
+                : new RowClause(
+                        condition.fieldName(),
+                        tests.conditions(),
+                        Double.isNaN(selectivity) ? 0.5 : selectivity,
+                        List.of());
         if (mayLead && segment.getMaxDoc() > sampledDocCount) {
             sampledDocCount = segment.getMaxDoc();
             selectivity = clause.selectivity();

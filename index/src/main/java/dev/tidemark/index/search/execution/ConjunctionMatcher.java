@@ -67,7 +67,10 @@ final class ConjunctionMatcher extends Matcher {
             boolean leftFirst = rightIndex == right.length
                     || (leftIndex < left.length && left[leftIndex].getTestRank() <= right[rightIndex].getTestRank());
             Matcher next = leftFirst ? left[leftIndex++] : right[rightIndex++];
-            if (count > 0 && merged[count - 1] instanceof RowMatcher rows && next instanceof RowMatcher otherRows && rows.sharesRows(otherRows)) {
+            if (count > 0
+                    && merged[count - 1] instanceof RowMatcher rows
+                    && next instanceof RowMatcher otherRows
+                    && rows.sharesRows(otherRows)) {
                 merged[count - 1] = rows.addClauses(otherRows);
             } else {
                 merged[count++] = next;
@@ -114,7 +117,7 @@ final class ConjunctionMatcher extends Matcher {
         double rivalNanos = rows.equals(clauses[0]) ? Double.POSITIVE_INFINITY : firstNanos;
         double rowNanos = testNanos + rows.chooseSource(clipRange(range), readRatio, rivalNanos - testNanos);
         lead = rowNanos < rivalNanos ? rows : clauses[0];
-        omitsDeletedDocuments = lead.equals(rows) || rows.planTests(estimateCandidateCount(rows, maxDoc));
+        omitsDeletedDocuments = lead.equals(rows) || rows.planTests(estimateCandidateCount(rows, maxDoc), true);
         return Math.min(rowNanos, rivalNanos);
     }
 

@@ -13,16 +13,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the functions of a {@link FunctionPlan} in one segment, each for a whole batch. Not thread-safe. */
 final class FunctionEvaluator {
+    /** Replaces the inner score of a document whose remaining functions need no evaluation. */
+    private static final float PRUNED = -1;
+
     private final Workspace workspace;
     private final ScoreFormula formula;
     private final List<SegmentFunction> functions = new ArrayList<>();
 
     /** A function has a {@code column} or {@code uncachedValues}, unless it is only a weight. */
     private record SegmentFunction(
+            int index,
             ScoreFunction definition,
             @Nullable Matcher filter,
             @Nullable Column column,
             ValueFunction.@Nullable SegmentValues uncachedValues) {}
+
+    /** A document may get the score 0 if it cannot reach either minimum. {@code maxValues} bound the weighted functions, unless {@code minScore} is 0. */
+    record Bounds(double minQueryScore, double minScore, double[] maxValues) {}
 
     FunctionEvaluator(
             Workspace workspace,
@@ -40,6 +47,7 @@ final class FunctionEvaluator {
             Column column = values == null ? null : FunctionPlan.findColumn(values, segment);
             if (filter == null || matcher != null) {
                 functions.add(new SegmentFunction(
+                        i,
                         definitions.get(i),
                         matcher,
                         column,
@@ -48,18 +56,8 @@ final class FunctionEvaluator {
         }
     }
 
-    /** Returns whether a part of the segment has tighter bounds than the whole. */
-    boolean readsMonotonicColumn() {
-        for (SegmentFunction function : functions) {
-            if (function.column() != null && function.column().isMonotonic()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Replaces the inner query's {@code scores} with the final ones, or with 0 where they are below the minimum. */
-    void applyFunctions(int[] docIds, int count, double minQueryScore, float[] scores) throws IOException {
+    void applyFunctions(int[] docIds, int count, Bounds bounds, float[] scores) throws IOException {
         int[] candidates = workspace.ints.acquireElement();
         int[] indexes = workspace.ints.acquireElement();
         float[] queryScores = workspace.floats.acquireElement();
@@ -68,15 +66,15 @@ final class FunctionEvaluator {
             candidates[candidateCount] = docIds[i];
             indexes[candidateCount] = i;
             queryScores[candidateCount] = scores[i];
-            candidateCount += scores[i] >= minQueryScore ? 1 : 0;
+            candidateCount += scores[i] >= bounds.minQueryScore() ? 1 : 0;
         }
         Arrays.fill(scores, 0, count, 0);
         double[] factors = workspace.doubles.acquireElement();
         if (candidateCount > 0) {
-            computeFactors(candidates, candidateCount, factors);
+            computeFactors(candidates, candidateCount, queryScores, bounds, factors);
         }
         for (int i = 0; i < candidateCount; i++) {
-            scores[indexes[i]] = formula.computeScore(queryScores[i], factors[i]);
+            scores[indexes[i]] = queryScores[i] == PRUNED ? 0 : formula.computeScore(queryScores[i], factors[i]);
         }
         workspace.doubles.releaseElement();
         workspace.floats.releaseElement();
@@ -84,7 +82,8 @@ final class FunctionEvaluator {
         workspace.ints.releaseElement();
     }
 
-    private void computeFactors(int[] docIds, int count, double[] factors) throws IOException {
+    private void computeFactors(int[] docIds, int count, float[] queryScores, Bounds bounds, double[] factors)
+            throws IOException {
         int[] functionCounts = workspace.ints.acquireElement();
         int[] matchCounts = workspace.ints.acquireElement();
         double[] weightSums = workspace.doubles.acquireElement();
@@ -101,12 +100,19 @@ final class FunctionEvaluator {
             if (function.column() != null) {
                 function.column().readValues(docIds, count, 0, arguments);
             }
+            double maxRemainder =
+                    bounds.minScore() > 0 ? computeMaxRemainder(function, bounds.maxValues()) : Double.NaN;
             float weight = function.definition().weight();
             for (int i = 0; i < count; i++) {
-                if (matchCounts[i] > 0 && !(firstOnly && functionCounts[i] > 0)) {
+                if (matchCounts[i] > 0 && queryScores[i] != PRUNED && !(firstOnly && functionCounts[i] > 0)) {
                     double value = computeValue(function, docIds[i], arguments[i]) * weight;
                     factors[i] = functionCounts[i]++ == 0 ? value : formula.accumulateValue(factors[i], value);
                     weightSums[i] += weight;
+                    if (maxRemainder >= 0
+                            && formula.computeScore(queryScores[i], formula.accumulateValue(factors[i], maxRemainder))
+                                    < bounds.minScore() * (1 - Plan.ROUNDING_MARGIN) - Float.MIN_VALUE) {
+                        queryScores[i] = PRUNED;
+                    }
                 }
             }
         }
@@ -117,6 +123,24 @@ final class FunctionEvaluator {
         workspace.doubles.releaseElement();
         workspace.ints.releaseElement();
         workspace.ints.releaseElement();
+    }
+
+    /** Returns a bound of the sum or product of the functions after {@code function}; NaN in other modes, or for the last one. */
+    private double computeMaxRemainder(SegmentFunction function, double[] maxValues) {
+        boolean multiplies = formula.functionMode() == ScoreFormula.FunctionMode.MULTIPLY;
+        if (function.index() == functions.getLast().index()
+                || !(multiplies || formula.functionMode() == ScoreFormula.FunctionMode.SUM)) {
+            return Double.NaN;
+        }
+        double identity = multiplies ? 1 : 0;
+        double remainder = identity;
+        for (SegmentFunction later : functions) {
+            if (later.index() > function.index()) {
+                remainder = formula.accumulateValue(
+                        remainder, Math.max(maxValues[later.index()], later.filter() == null ? 0 : identity));
+            }
+        }
+        return remainder;
     }
 
     private static double computeValue(SegmentFunction function, int docId, long argument) throws IOException {

@@ -22,7 +22,8 @@ final class FunctionPlan extends Plan {
     private final List<@Nullable Plan> filters;
     private final ScoreFormula formula;
 
-    // The last result of getMaxFactor, and its argument.
+    // The last result of getMaxFactor, the bound of each weighted function, and the argument.
+    private final double[] maxValues;
     private @Nullable DocRange boundedRange;
     private double maxFactor;
 
@@ -33,6 +34,7 @@ final class FunctionPlan extends Plan {
         this.filters = filters;
         functions = definition.getFunctions();
         formula = definition.getFormula();
+        maxValues = new double[functions.size()];
     }
 
     @Override
@@ -122,9 +124,11 @@ final class FunctionPlan extends Plan {
         double maximum = 0;
         // The factor of a document to which no function applies.
         double defaultFactor = 1;
-        for (ScoreFunction function : functions) {
+        for (int i = 0; i < maxValues.length; i++) {
+            ScoreFunction function = functions.get(i);
             double value = computeMaxValue(function.values(), range) * (averaged ? 1 : function.weight());
             product *= function.filter() == null ? value : Math.max(1, value);
+            maxValues[i] = value;
             sum += value;
             maximum = function.weight() < 0 ? Double.NaN : Math.max(maximum, value);
             defaultFactor = function.filter() == null && function.weight() > 0 ? 0 : defaultFactor;
@@ -170,18 +174,20 @@ final class FunctionPlan extends Plan {
             return queryScorer;
         }
         FunctionEvaluator evaluator = new FunctionEvaluator(workspace, segment, functions, filters, formula);
-        BatchScorer blockScorer = (docIds, count, minScore, scores) -> {
-            DocRange block = new DocRange(segment, docIds[0], docIds[count - 1] + 1);
-            double minQueryScore = computeMinQueryScore(block, minScore);
-            if (minQueryScore > 0 && query.getMaxScore(block) < minQueryScore) {
+        return (docIds, count, minScore, scores) -> {
+            DocRange batchRange = new DocRange(segment, docIds[0], docIds[count - 1] + 1);
+            double minQueryScore = computeMinQueryScore(batchRange, minScore);
+            if (minQueryScore > 0 && query.getMaxScore(batchRange) < minQueryScore) {
                 Arrays.fill(scores, 0, count, 0);
             } else {
                 queryScorer.computeScores(docIds, count, minQueryScore, scores);
-                evaluator.applyFunctions(docIds, count, minQueryScore, scores);
+                boolean bounded = minScore > 0 && getMaxFactor(batchRange) < Double.POSITIVE_INFINITY;
+                evaluator.applyFunctions(
+                        docIds,
+                        count,
+                        new FunctionEvaluator.Bounds(minQueryScore, bounded ? minScore : 0, maxValues),
+                        scores);
             }
         };
-        return evaluator.readsMonotonicColumn()
-                ? new BlockwiseScorer(workspace, blockScorer, segment.getMaxDoc())
-                : blockScorer;
     }
 }

@@ -12,7 +12,7 @@ final class IntBatches {
     private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
 
     /** Narrower vectors have no instruction for {@code compress}, and without the optimizing compiler each is an object. */
-    private static final boolean USES_VECTORS = SPECIES.vectorBitSize() >= 256 && !Constants.IS_CLIENT_VM;
+    static final boolean USES_VECTORS = SPECIES.vectorBitSize() >= 256 && !Constants.IS_CLIENT_VM;
 
     private static final int[] INDEXES =
             IntStream.range(0, Workspace.BATCH_SIZE).toArray();

@@ -98,8 +98,8 @@ final class KeywordPlan extends Plan {
             return postings.openMatcher(range, leadCost, 0);
         }
         FieldCodec codec = paths == null ? null : paths.findCodec(fieldName);
-        segment.addCredit(new PathKey(PathKey.Kind.FIELD, fieldName), (long)
-                (Math.min(leadCost, docFreq) * Costs.PROBE_NANOS));
+        segment.addCredit(
+                new PathKey(PathKey.Kind.FIELD, fieldName), (long) (Math.min(leadCost, docFreq) * Costs.PROBE_NANOS));
         if (paths == null || codec == null) {
             return postings.openMatcher(range, leadCost, 0);
         }

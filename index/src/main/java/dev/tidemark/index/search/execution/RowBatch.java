@@ -66,6 +66,10 @@ final class RowBatch {
         return source == copy;
     }
 
+    boolean listsDocument(RowTable.Version table, int docId) {
+        return table.equals(rows) && docIds[Matcher.findFloorIndex(docIds, count, docId)] == docId;
+    }
+
     /** Must follow each search, because a version of the rows keeps the undo sets of all later ticks reachable. */
     void clearDocuments() {
         rows = null;
@@ -80,7 +84,11 @@ final class RowBatch {
         return column.replaceWords(new WordReader() {
             @Override
             public long readValue(int docId) {
-                return tableWords.readValue(docId);
+                ColumnVersion copiedWords = foundCount == 0 ? null : findCopiedWords(findColumnIndex(tableWords));
+                int index = copiedWords == null ? 0 : Matcher.findFloorIndex(foundDocIds, foundCount, docId);
+                return copiedWords != null && foundDocIds[index] == docId
+                        ? copiedWords.readValue(foundSlots[index])
+                        : tableWords.readValue(docId);
             }
 
             @Override
@@ -99,12 +107,9 @@ final class RowBatch {
 
     /** Reads {@code tableWords} at doc ids that never fall. Returns whether a copy of those words serves, or would serve, the read. */
     boolean readWords(WordReader tableWords, int[] readDocIds, int readCount, long[] words) {
-        int columnIndex = rows != null && readCount >= MIN_READ_COUNT && tableWords instanceof ColumnVersion version
-                ? rows.columns().indexOf(version)
-                : -1;
+        int columnIndex = readCount < MIN_READ_COUNT ? -1 : findColumnIndex(tableWords);
         boolean listed = columnIndex >= 0 && tryFindSlots(readDocIds, readCount);
-        ColumnVersion copiedWords =
-                listed ? Objects.requireNonNull(copy).slots().columns().get(columnIndex) : null;
+        ColumnVersion copiedWords = listed ? findCopiedWords(columnIndex) : null;
         if (copiedWords == null) {
             tableWords.readValues(readDocIds, readCount, words);
         } else {
@@ -112,6 +117,17 @@ final class RowBatch {
             copiedWords.readValues(foundSlots, readCount, words);
         }
         return listed;
+    }
+
+    /** Returns -1 unless {@code tableWords} belong to the table of the current copy. */
+    private int findColumnIndex(WordReader tableWords) {
+        return rows != null && tableWords instanceof ColumnVersion version
+                ? rows.columns().indexOf(version)
+                : -1;
+    }
+
+    private @Nullable ColumnVersion findCopiedWords(int columnIndex) {
+        return copy == null ? null : copy.slots().columns().get(columnIndex);
     }
 
     private boolean tryFindSlots(int[] readDocIds, int readCount) {

@@ -1,8 +1,7 @@
 package dev.tidemark.index.search.execution;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A clause on one packed field of one segment, which requires all of {@code conditions}.

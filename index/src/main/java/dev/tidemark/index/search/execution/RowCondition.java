@@ -65,6 +65,14 @@ record RowCondition(PackedField field, long[] codeRanges, boolean negated) {
 
     private static long testWords(long[] words, int start, long mask, long lowest, long width) {
         long bits = 0;
+        if (!IntBatches.USES_VECTORS) {
+            for (int lane = 0; lane < Long.SIZE; lane++) {
+                // The inverted borrow of an unsigned subtraction needs no branch.
+                long offset = (words[start + lane] - lowest) & mask;
+                bits |= (~((~width & offset) | ((~width | offset) & (width - offset))) >>> (Long.SIZE - 1)) << lane;
+            }
+            return bits;
+        }
         for (int lane = 0; lane < Long.SIZE; lane += SPECIES.length()) {
             bits |= LongVector.fromArray(SPECIES, words, start + lane)
                             .sub(lowest)

@@ -52,6 +52,10 @@ final class RowFilter {
         steps.add(step.copied() ? copiedStepCount++ : steps.size(), step);
     }
 
+    boolean isEmpty() {
+        return steps.isEmpty();
+    }
+
     /** Keeps the matches among the first {@code count} ascending {@code docIds}. The filter must have no copy. */
     int retainDocuments(int[] docIds, int count) {
         long[] words = workspace.longs.acquireElement();

@@ -272,9 +272,9 @@ final class RowMatcher extends Matcher {
     /**
      * Prepares {@link #retainMatches} for another lead, which leaves about {@code candidateCount} documents in the whole segment.
      * A clause is probed in its postings if that saves more than it costs in reads of rows. Returns whether the test
-     * drops deleted documents, which it does if it reads their liveness bits anyway.
+     * drops deleted documents, which it does if it {@code mayOmitDeleted} and reads their liveness bits anyway.
      */
-    boolean planTests(double candidateCount) throws IOException {
+    boolean planTests(double candidateCount, boolean mayOmitDeleted) throws IOException {
         RowFilter filter = new RowFilter(workspace, rows, null);
         boolean readsRows = false;
         for (RowClause clause : clauses) {
@@ -291,7 +291,8 @@ final class RowMatcher extends Matcher {
             } else {
                 clause.conditions().forEach(filter::addCondition);
                 readsRows = true;
-                readsLiveness |= clause.conditions().getFirst().field().columnIndex() == PackedField.LIVENESS.columnIndex();
+                readsLiveness |= mayOmitDeleted
+                        && clause.conditions().getFirst().field().columnIndex() == PackedField.LIVENESS.columnIndex();
             }
         }
         if (readsLiveness) {
@@ -302,8 +303,10 @@ final class RowMatcher extends Matcher {
     }
 
     private double estimateProbeNanos(RowSource.Index postings, double candidateCount) {
-        double byteCount = Math.min(2.5 * postings.rowCount(), (double) postings.listCount() * rows.rowCount() / Byte.SIZE);
-        return postings.listCount() * (Costs.LIST_OPENING_NANOS + candidateCount * Costs.PROBE_NANOS) + byteCount * Costs.VERIFIED_BYTE_NANOS;
+        double byteCount =
+                Math.min(2.5 * postings.rowCount(), (double) postings.listCount() * rows.rowCount() / Byte.SIZE);
+        return postings.listCount() * (Costs.LIST_OPENING_NANOS + candidateCount * Costs.PROBE_NANOS)
+                + byteCount * Costs.VERIFIED_BYTE_NANOS;
     }
 
     private Matcher openPostings(RowSource.Index index) throws IOException {
@@ -312,13 +315,29 @@ final class RowMatcher extends Matcher {
 
     @Override
     public int retainMatches(int[] docIds, int count) throws IOException {
-        if (batchFilter == null) {
-            batchFilter = createFilter(null, TABLE, false);
-        }
+        RowFilter filter = getBatchFilter(docIds, count);
         int retainedCount = count;
         for (int i = 0; i < probes.size() && retainedCount > 0; i++) {
             retainedCount = probes.get(i).retainMatches(docIds, retainedCount);
         }
-        return batchFilter.retainDocuments(docIds, retainedCount);
+        return filter.retainDocuments(docIds, retainedCount);
+    }
+
+    @Override
+    void countMatches(int[] docIds, int count, int[] matchCounts) throws IOException {
+        if (getBatchFilter(docIds, count).isEmpty() && probes.size() == 1) {
+            probes.getFirst().countMatches(docIds, count, matchCounts);
+        } else {
+            super.countMatches(docIds, count, matchCounts);
+        }
+    }
+
+    /** Unless the tests have been planned, the density of the first batch stands for that of all. */
+    private RowFilter getBatchFilter(int[] docIds, int count) throws IOException {
+        if (batchFilter == null) {
+            double density = (count - 1.0) / (docIds[count - 1] - docIds[0] + 1);
+            planTests(workspace.rowBatch.listsDocument(rows, docIds[0]) ? 0 : density * rows.rowCount(), false);
+        }
+        return Objects.requireNonNull(batchFilter);
     }
 }

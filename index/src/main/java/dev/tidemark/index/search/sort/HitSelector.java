@@ -219,6 +219,23 @@ public final class HitSelector {
             return competitive;
         }
 
+        /** Returns a doc id before which every document precedes {@code search_after}. */
+        public int findCompetitiveStart() throws IOException {
+            if (!hasAfterKey
+                    || !bestFirst
+                    || keyIsScore
+                    || !keyed
+                    || !(getValues() instanceof SortColumn.ColumnReader reader)
+                    || !reader.column().isMonotonic()) {
+                return 0;
+            }
+            long worst = encodeKey(Long.MIN_VALUE);
+            long best = encodeKey(afterKey);
+            int[] interval = Objects.requireNonNull(
+                    reader.column().findInterval(Math.min(worst, best), Math.max(worst, best), true));
+            return interval[0] < interval[1] ? interval[0] : segment.getMaxDoc();
+        }
+
         /** Returns a doc id from which no document is competitive. */
         public int findCompetitiveEnd() throws IOException {
             if (!bestFirst || keyIsScore || !keyed || threshold == Long.MIN_VALUE) {
@@ -295,6 +312,7 @@ public final class HitSelector {
             }
             offeredCount += count;
             int retainedCount = needsScores() ? count : directCollector.retainCompetitive(docIds, count);
+            directCollector.prefetchValues(docIds, retainedCount, needsScores() || bestFirst ? 0 : 1);
             for (int i = 0; i < retainedCount && competitive; i++) {
                 competitive =
                         directCollector.offerDocument(docIds[i], needsScores() ? scores[i] : Float.NaN) || !bestFirst;
@@ -360,7 +378,7 @@ public final class HitSelector {
                 return;
             }
             TopHitsCollector.SegmentCollector collector = hits.openSegment(segment, segmentIndex);
-            collector.prefetchValues(docIds, count);
+            collector.prefetchValues(docIds, count, order.columns.length);
             long minimumKey = threshold;
             for (int i = 0; i < count; i++) {
                 long key = pendingKeys[pendingStart + i];

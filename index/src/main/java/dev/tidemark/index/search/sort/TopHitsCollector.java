@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.sort;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.Workspace;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,11 +152,13 @@ public final class TopHitsCollector {
             return score;
         }
 
-        /** Reads cached tie-breakers in batches, in which the cache misses overlap. */
-        void prefetchValues(int[] docIds, int count) throws IOException {
-            for (int i = 1; i < order.columns.length && count > 1; i++) {
+        /** Reads the first {@code maxColumnCount} packed tie-breakers in batches, in which the cache misses overlap. */
+        void prefetchValues(int[] docIds, int count, int maxColumnCount) throws IOException {
+            for (int i = 1; i < order.columns.length && i <= maxColumnCount && count > 1; i++) {
                 if (getReader(i, 0) instanceof SortColumn.ColumnReader reader) {
-                    reader.readLongs(docIds, count, new long[count]);
+                    long[] values = Workspace.getCurrent().longs.acquireElement();
+                    reader.readLongs(docIds, Math.min(count, values.length), values);
+                    Workspace.getCurrent().longs.releaseElement();
                 }
             }
         }
