@@ -37,6 +37,7 @@ class ResponseLimitsTest {
         Process process = new ProcessBuilder(
                         ProcessHandle.current().info().command().orElseThrow(),
                         "-Xmx384m",
+                        "--add-modules=jdk.incubator.vector",
                         "-XX:+ExitOnOutOfMemoryError",
                         "-cp",
                         System.getProperty("java.class.path"),
