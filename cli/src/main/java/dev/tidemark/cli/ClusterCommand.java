@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "cluster", description = "Changes the nodes, regions and replica counts of a running cluster.")
 final class ClusterCommand {
     private static final String NODES_PATH = "/_cluster/nodes";
-    private static final String ROW_FORMAT = "%-16s %-12s %-24s %-9s %-10s %-7s %8s  %-7s  %s";
+    private static final String ROW_FORMAT = "%-16s %-12s %-12s %-24s %-9s %-10s %-7s %8s  %-7s  %s";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -63,14 +63,15 @@ final class ClusterCommand {
     void listNodes(@Mixin UrlOption gateway) throws IOException {
         JsonNode nodes = fetchNodes(gateway);
         printLine(ROW_FORMAT.formatted(
-                "node", "region", "roles", "state", "available", "voting", "replicas", "version", ""));
+                "node", "region", "zone", "roles", "state", "available", "voting", "replicas", "version", ""));
         for (JsonNode node : nodes) {
             printLine(ROW_FORMAT.formatted(
                     node.path("name").asString(),
                     node.path("region").asString(),
+                    node.path("zone").stringValueOpt().orElse("-"),
                     node.path("roles").valueStream().map(JsonNode::asString).collect(Collectors.joining(",")),
                     node.path("state").asString(),
-                    node.path("available").isBoolean() ? node.path("available").asString() : "-",
+                    formatAvailability(node),
                     node.path("voting_relay").asString(),
                     node.path("replica_count").asString(),
                     node.path("build_version").stringValueOpt().orElse("-"),
@@ -80,6 +81,13 @@ final class ClusterCommand {
                                     .stringValueOpt()
                                     .orElse(node.path("spare_log_node").asBoolean(false) ? "spare log node" : "")));
         }
+    }
+
+    private static String formatAvailability(JsonNode node) {
+        if (node.path("lost").asBoolean(false)) {
+            return "lost";
+        }
+        return node.path("available").isBoolean() ? node.path("available").asString() : "-";
     }
 
     @Command(name = "add", description = "Adds nodes of FILE to the cluster. They may start before or after.")

@@ -43,7 +43,10 @@ import org.apache.lucene.search.IndexSearcher;
 /** The HTTP API of one node. It keeps no state on disk. */
 public final class GatewayRole implements AutoCloseable {
     private static final List<Setting<?>> RUNTIME_SETTINGS = List.of(
-            ChannelSettings.BACKFILL_MAX_RATE, ChannelSettings.BACKFILL_ADAPTIVE, HomeSettings.REPLICAS_BY_REGION);
+            ChannelSettings.BACKFILL_MAX_RATE,
+            ChannelSettings.BACKFILL_ADAPTIVE,
+            HomeSettings.REPLICAS_BY_REGION,
+            HomeSettings.REPLACE_AFTER);
 
     private final ExecutorService workers = createWorkers("http-worker-");
 

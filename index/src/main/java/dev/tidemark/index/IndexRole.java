@@ -3,6 +3,7 @@ package dev.tidemark.index;
 import dev.tidemark.channel.DiskThreads;
 import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.client.RelayChannelClient;
+import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.ShardId;
@@ -39,6 +40,7 @@ import java.util.concurrent.TimeUnit;
 public final class IndexRole implements ShardViews, AutoCloseable {
 
     private static final long CLOSE_TIMEOUT_SECONDS = 10;
+    private static final Duration DISK_USAGE_INTERVAL = Duration.ofSeconds(5);
 
     /** Applies to refreshes, merges and scans while there are no searches. */
     private static final Duration WRITER_VERIFICATION_INTERVAL = Duration.ofSeconds(1);
@@ -57,6 +59,9 @@ public final class IndexRole implements ShardViews, AutoCloseable {
 
     private final long verificationIntervalNanos;
     private volatile long lastExpiryNanos = System.nanoTime();
+
+    /** No free space until the first measurement. */
+    private volatile DiskUsage diskUsage = new DiskUsage(0, 0, 0);
 
     private IndexRole(RoleContext context, Path directory) throws IOException {
         scheduler = createScheduler(context);
@@ -93,7 +98,9 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                                         listener.accept(view);
                                     }
                                 })
-                        .reportSearchDelay(scheduler.getReadQueue()::getRecentDelayMicros));
+                        .reportSearchDelay(scheduler.getReadQueue()::getRecentDelayMicros)
+                        .reportDiskUsage(() -> diskUsage));
+        pollDiskUsage(context, diskExecutor);
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
         searchService = ShardSearchService.start(context, this, scheduler.getReadQueue());
         searchService.getPathService().openProfileFile(new FileDisk(directory));
@@ -108,6 +115,13 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         });
         Gauge.builder("tidemark.index.replicas", replicas, ReplicaManager::getReplicaCount)
                 .register(context.metrics());
+    }
+
+    private void pollDiskUsage(RoleContext context, Executor diskExecutor) {
+        diskExecutor.execute(() -> {
+            diskUsage = storage.measureDiskUsage();
+            context.loop().schedule(DISK_USAGE_INTERVAL, () -> pollDiskUsage(context, diskExecutor));
+        });
     }
 
     /** Starts the role with its files in {@code directory}, without waiting for other nodes. */

@@ -17,7 +17,7 @@ import java.util.List;
 record RelayAssignment(List<String> pool, String preferredRelay) {
     /** {@code wanRelays} also feed their peers and forward the backfills, so they are the last to get a node. */
     static RelayAssignment assignRelays(Topology topology, NodeSpec node, List<String> wanRelays) {
-        List<String> relays = topology.listActiveNodes(node.region(), Role.RELAY);
+        List<String> relays = topology.listAssignableNodes(node.region(), Role.RELAY);
         List<String> voters = topology.listVotingRelays(node.region());
         List<String> leaves =
                 relays.stream().filter(relay -> !voters.contains(relay)).toList();

@@ -407,7 +407,11 @@ public final class ReadPointService implements RelayObserver {
             if (historyMismatch || !status.link().needsReseed()) {
                 home.callLeader(
                         Lane.CONTROL,
-                        new RegionReport(status, replicas.getMeanSearchDelayMicros()),
+                        new RegionReport(
+                                status,
+                                replicas.getMeanSearchDelayMicros(),
+                                readiness.listDownNodes(replicas::isLive),
+                                replicas.collectDiskUsages()),
                         false,
                         HOME_TIMEOUT);
             }

@@ -43,13 +43,25 @@ final class ReadinessMonitor {
 
     List<String> listUnavailableNodes(Predicate<String> hasReportedReplicas) {
         return streamRegionNodes()
-                .filter(node -> (needsHeartbeats(node) && !context.endpoint().isResponsive(node.name()))
-                        || (node.hasRole(Role.INDEX) && !hasReportedReplicas.test(node.name()))
+                .filter(node -> isDown(node, hasReportedReplicas)
                         || !streamRecoveringRoles(node)
                                 .filter(address -> context.getTopology().servesAs(node, address.role()))
                                 .allMatch(recoveredRoles::contains))
                 .map(NodeSpec::name)
                 .toList();
+    }
+
+    /** Returns the unavailable nodes except those that are only recovering. */
+    List<String> listDownNodes(Predicate<String> hasReportedReplicas) {
+        return streamRegionNodes()
+                .filter(node -> isDown(node, hasReportedReplicas))
+                .map(NodeSpec::name)
+                .toList();
+    }
+
+    private boolean isDown(NodeSpec node, Predicate<String> hasReportedReplicas) {
+        return (needsHeartbeats(node) && !context.endpoint().isResponsive(node.name()))
+                || (node.hasRole(Role.INDEX) && !hasReportedReplicas.test(node.name()));
     }
 
     /** An index node's reports show that it is up, and a region can have hundreds of them. */

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.transport.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that index nodes and gateways send to a voting relay. A recovering relay answers with status 503. */
 public final class RegionProtocol {
@@ -16,6 +17,7 @@ public final class RegionProtocol {
      * @param connected whether the node has recently had a reply from the receiving relay, can receive records, and has a
      *     disk that responds
      * @param searchDelayMicros the mean queueing delay of its recent reads; 0 from release 0.3.0
+     * @param diskUsage null from release 0.3.0
      */
     record ReplicaReport(
             long processId,
@@ -23,7 +25,8 @@ public final class RegionProtocol {
             boolean connected,
             ServedPosition served,
             List<ReplicaStatus> replicas,
-            long searchDelayMicros)
+            long searchDelayMicros,
+            @Nullable DiskUsage diskUsage)
             implements Request<RegionPosition> {
         @Override
         public Class<RegionPosition> getResponseType() {

@@ -2,13 +2,30 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.transport.Acknowledgement;
 import dev.tidemark.transport.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Sent to the leader by every voting relay, several times a second. It drives flow control and cutovers.
  *
  * @param searchDelayMicros the mean queueing delay of searches on the live index nodes; 0 from release 0.3.0
+ * @param downNodes the unavailable nodes of {@code status}, except those that are only recovering
+ * @param diskUsages by index node
  */
-public record RegionReport(RegionStatus status, long searchDelayMicros) implements Request<Acknowledgement> {
+public record RegionReport(
+        RegionStatus status, long searchDelayMicros, List<String> downNodes, Map<String, DiskUsage> diskUsages)
+        implements Request<Acknowledgement> {
+    public RegionReport {
+        // Reports of release 0.3.0 lack these components.
+        downNodes = Objects.requireNonNullElse(downNodes, List.of());
+        diskUsages = Objects.requireNonNullElse(diskUsages, Map.of());
+    }
+
+    public RegionReport(RegionStatus status, long searchDelayMicros) {
+        this(status, searchDelayMicros, List.of(), Map.of());
+    }
+
     public RegionReport(RegionStatus status) {
         this(status, 0);
     }

@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reports an index node's replicas to the voting relays, and turns their replies into views. Thread-safe. */
@@ -44,6 +45,7 @@ public final class RelayRegionLink implements RegionLink {
     private final long processId;
 
     private volatile LongSupplier searchDelayMicros = () -> 0;
+    private volatile Supplier<@Nullable DiskUsage> diskUsage = () -> null;
 
     // Guarded by this.
     private final Map<ShardId, ReplicaStatus> replicas = new LinkedHashMap<>();
@@ -107,6 +109,12 @@ public final class RelayRegionLink implements RegionLink {
         return this;
     }
 
+    /** Adds the result of {@code usage}, which must not block, to each report, and returns this link. */
+    public RelayRegionLink reportDiskUsage(Supplier<@Nullable DiskUsage> usage) {
+        diskUsage = usage;
+        return this;
+    }
+
     @Override
     public synchronized void updateReplica(ReplicaStatus status) {
         ReplicaStatus previous = replicas.put(status.shard(), status);
@@ -159,8 +167,8 @@ public final class RelayRegionLink implements RegionLink {
             long replyAgeNanos = nowNanos - replyNanosByRelay.computeIfAbsent(relay, _ -> nowNanos);
             boolean connected = canProgress
                     && replyAgeNanos < context.loop().scaleTimeout(LivenessTimeouts.INDEX_NODE_TIMEOUT.toNanos());
-            ReplicaReport report =
-                    new ReplicaReport(processId, sequence, connected, served.getPosition(), statuses, delayMicros);
+            ReplicaReport report = new ReplicaReport(
+                    processId, sequence, connected, served.getPosition(), statuses, delayMicros, diskUsage.get());
             context.endpoint()
                     .call(new Address(relay, Role.RELAY), Lane.CONTROL, report, REPORT_TIMEOUT)
                     .whenComplete((reply, failure) -> context.loop().execute(() -> {

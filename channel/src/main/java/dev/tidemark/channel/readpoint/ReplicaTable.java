@@ -167,6 +167,16 @@ final class ReplicaTable {
         }
     }
 
+    Map<String, DiskUsage> collectDiskUsages() {
+        Map<String, DiskUsage> usages = new TreeMap<>();
+        reports.forEach((node, received) -> {
+            if (received.report().diskUsage() != null) {
+                usages.put(node, received.report().diskUsage());
+            }
+        });
+        return usages;
+    }
+
     long getMeanSearchDelayMicros() {
         return Math.round(reports.entrySet().stream()
                 .filter(entry -> isLive(entry.getKey()))

@@ -259,7 +259,7 @@ class CandidateSelectorTest {
         report("index-1", replica);
         for (long expectedSeqNo : List.of(20L, Long.MAX_VALUE)) {
             simulation.runFor(Duration.ofSeconds(40));
-            table.addReport("index-1", new ReplicaReport(0, 0, false, ServedPosition.NONE, List.of(replica), 0));
+            table.addReport("index-1", new ReplicaReport(0, 0, false, ServedPosition.NONE, List.of(replica), 0, null));
             table.discardExpiredEntries();
             assertThat(table.getMinRetainedSeqNo(nodes)).isEqualTo(expectedSeqNo);
         }
@@ -317,7 +317,7 @@ class CandidateSelectorTest {
     }
 
     private void report(String node, ReplicaStatus... replicas) {
-        table.addReport(node, new ReplicaReport(0, 0, true, ServedPosition.NONE, List.of(replicas), 0));
+        table.addReport(node, new ReplicaReport(0, 0, true, ServedPosition.NONE, List.of(replicas), 0, null));
     }
 
     private Optional<Catalog> findCatalog(long seqNo) {

@@ -11,6 +11,7 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.simulator.SimulatedDisk;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -81,7 +82,8 @@ class HomeFloorTest {
                 region.catalog.topology().nodes(),
                 Map.of(drainedRelay, NodeState.DRAINING),
                 Map.of(),
-                LogMembership.DEFAULT));
+                LogMembership.DEFAULT,
+                List.of()));
         region.catalog = pointCatalog;
         region.simulation.runFor(Duration.ofSeconds(1));
         region.network.getProcess("relay-2").kill();

@@ -79,7 +79,8 @@ class IncarnationTest {
                 region.catalog.topology().nodes(),
                 Map.of("relay-1", NodeState.DRAINING, "relay-2", NodeState.DRAINING),
                 Map.of(),
-                LogMembership.DEFAULT));
+                LogMembership.DEFAULT,
+                List.of()));
         region.reportedStatuses.clear();
         region.simulation.runFor(RECOVERY_TIME);
 

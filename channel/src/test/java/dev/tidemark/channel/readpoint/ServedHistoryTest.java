@@ -61,7 +61,8 @@ class ServedHistoryTest {
                 region.catalog.topology().nodes(),
                 Map.of("index-1", NodeState.DRAINING),
                 Map.of(),
-                LogMembership.DEFAULT));
+                LogMembership.DEFAULT,
+                List.of()));
         region.simulation.runFor(Duration.ofSeconds(12));
         assertThat(region.reportedStatuses.getLast().link().needsReseed()).isTrue();
 

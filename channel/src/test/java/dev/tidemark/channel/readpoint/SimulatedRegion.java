@@ -139,7 +139,8 @@ final class SimulatedRegion {
                 catalog.topology().nodes(),
                 Map.of(),
                 Map.of(REGION, factory.apply(seqNo)),
-                LogMembership.DEFAULT));
+                LogMembership.DEFAULT,
+                List.of()));
     }
 
     void commitTopology(LongFunction<Topology> factory) {
@@ -220,7 +221,7 @@ final class SimulatedRegion {
             public <R> CompletableFuture<R> callLeader(
                     Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
                 CompletableFuture<R> response = new CompletableFuture<>();
-                if (request instanceof RegionReport(RegionStatus status, long _)) {
+                if (request instanceof RegionReport(RegionStatus status, long _, _, _)) {
                     reportedStatuses.add(status);
                 }
                 if (connected

@@ -27,7 +27,8 @@ class RelayMembershipTest {
                 channel.topology.nodes(),
                 Map.of("eu-1", NodeState.DRAINING, "eu-2", NodeState.DRAINING),
                 channel.topology.votingSets(),
-                LogMembership.DEFAULT));
+                LogMembership.DEFAULT,
+                List.of()));
         assertThat(channel.isCurrent("eu-3")).isFalse();
 
         channel.announceTopology("eu-3", drain.findCatalog().orElseThrow());

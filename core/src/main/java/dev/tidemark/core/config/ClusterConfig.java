@@ -62,6 +62,9 @@ public record ClusterConfig(String clusterId, Topology topology, Settings settin
         Map<String, Object> entries = new LinkedHashMap<>();
         entries.put("name", node.name());
         entries.put("region", node.region());
+        if (node.zone() != null) {
+            entries.put("zone", node.zone());
+        }
         entries.put("roles", node.roles());
         entries.put("host", node.host());
         entries.put("port", node.port());

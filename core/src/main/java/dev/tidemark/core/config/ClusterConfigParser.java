@@ -77,6 +77,7 @@ public final class ClusterConfigParser {
         item.rejectUnknownKeys(List.of(
                 "name",
                 "region",
+                "zone",
                 "roles",
                 "host",
                 "port",
@@ -104,6 +105,9 @@ public final class ClusterConfigParser {
                 readPortsByRegion(item.findEntry("raft_proxy_ports")),
                 item.findEntry("weight")
                         .map(weight -> readWeight(weight, roles))
+                        .orElse(null),
+                item.findEntry("zone")
+                        .map(zone -> zone.parseScalar(ClusterConfigParser::parseName))
                         .orElse(null));
     }
 

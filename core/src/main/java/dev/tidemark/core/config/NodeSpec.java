@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     use instead of {@code port}
  * @param raftProxyPorts the same for {@code raftPort}
  * @param weight the share of its region's replicas that an index node holds, or null for {@link #DEFAULT_WEIGHT}
+ * @param zone its failure domain inside the region, if one is configured
  */
 public record NodeSpec(
         String name,
@@ -33,7 +34,8 @@ public record NodeSpec(
         int httpPort,
         Map<String, Integer> proxyPorts,
         @JsonInclude(Include.NON_EMPTY) Map<String, Integer> raftProxyPorts,
-        @JsonInclude(Include.NON_NULL) @Nullable Integer weight) {
+        @JsonInclude(Include.NON_NULL) @Nullable Integer weight,
+        @JsonInclude(Include.NON_NULL) @Nullable String zone) {
     public static final int DEFAULT_WEIGHT = 100;
 
     public NodeSpec {
@@ -50,7 +52,7 @@ public record NodeSpec(
             int raftPort,
             int httpPort,
             Map<String, Integer> proxyPorts) {
-        this(name, region, roles, host, port, raftPort, httpPort, proxyPorts, Map.of(), null);
+        this(name, region, roles, host, port, raftPort, httpPort, proxyPorts, Map.of(), null, null);
     }
 
     public int resolveWeight() {
@@ -68,15 +70,26 @@ public record NodeSpec(
     }
 
     public NodeSpec withProxyPorts(Map<String, Integer> ports) {
-        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, ports, raftProxyPorts, weight);
+        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, ports, raftProxyPorts, weight, zone);
     }
 
     public NodeSpec withRaftProxyPorts(Map<String, Integer> ports) {
-        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, proxyPorts, ports, weight);
+        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, proxyPorts, ports, weight, zone);
     }
 
     public NodeSpec withWeight(@Nullable Integer newWeight) {
-        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, proxyPorts, raftProxyPorts, newWeight);
+        return new NodeSpec(
+                name, region, roles, host, port, raftPort, httpPort, proxyPorts, raftProxyPorts, newWeight, zone);
+    }
+
+    public NodeSpec withZone(@Nullable String newZone) {
+        return new NodeSpec(
+                name, region, roles, host, port, raftPort, httpPort, proxyPorts, raftProxyPorts, weight, newZone);
+    }
+
+    /** Returns a key that the nodes of one zone share. A node without a zone is a failure domain of its own. */
+    public String resolveFailureDomain() {
+        return zone == null ? name : region + "/" + zone;
     }
 
     /** Returns, by name, the properties that cannot change while the node is a member. */

@@ -14,44 +14,62 @@ import java.util.stream.Stream;
  * @param nodes in the order in which they were configured or added
  * @param nodeStates by node, for those that are not active
  * @param votingSets by region. Without an entry, the region's first three relays hold its read point.
+ * @param lostNodes those that have been down for {@code placement.replace_after}. This is no {@link NodeState}: only an operator's drain
+ *     abandons what a node has stored.
  */
 public record Topology(
         String homeRegion,
         List<NodeSpec> nodes,
         Map<String, NodeState> nodeStates,
         Map<String, VotingSet> votingSets,
-        LogMembership logMembership) {
+        LogMembership logMembership,
+        List<String> lostNodes) {
     public static final int VOTING_RELAY_COUNT = 3;
     public static final int MIN_LOG_NODE_COUNT = 3;
 
     public Topology {
-        // Topologies of release 0.3.0 and earlier lack this component.
+        // Topologies of release 0.3.0 and earlier lack these components.
         logMembership = Objects.requireNonNullElse(logMembership, LogMembership.DEFAULT);
+        lostNodes = Objects.requireNonNullElse(lostNodes, List.of());
     }
 
     /** Creates the topology of a new cluster. */
     public Topology(String homeRegion, List<NodeSpec> nodes) {
-        this(homeRegion, nodes, Map.of(), Map.of(), LogMembership.DEFAULT);
+        this(homeRegion, nodes, Map.of(), Map.of(), LogMembership.DEFAULT, List.of());
     }
 
     public Topology withHomeRegion(String region) {
-        return new Topology(region, nodes, nodeStates, votingSets, logMembership);
+        return new Topology(region, nodes, nodeStates, votingSets, logMembership, lostNodes);
     }
 
     public Topology withNodes(List<NodeSpec> newNodes) {
-        return new Topology(homeRegion, newNodes, nodeStates, votingSets, logMembership);
+        return new Topology(homeRegion, newNodes, nodeStates, votingSets, logMembership, lostNodes);
     }
 
     public Topology withNodeStates(Map<String, NodeState> states) {
-        return new Topology(homeRegion, nodes, states, votingSets, logMembership);
+        return new Topology(homeRegion, nodes, states, votingSets, logMembership, lostNodes);
     }
 
     public Topology withVotingSets(Map<String, VotingSet> sets) {
-        return new Topology(homeRegion, nodes, nodeStates, sets, logMembership);
+        return new Topology(homeRegion, nodes, nodeStates, sets, logMembership, lostNodes);
+    }
+
+    public Topology withVotingSet(String region, VotingSet votingSet) {
+        Map<String, VotingSet> sets = new TreeMap<>(votingSets);
+        sets.put(region, votingSet);
+        return withVotingSets(sets);
     }
 
     public Topology withLogMembership(LogMembership membership) {
-        return new Topology(homeRegion, nodes, nodeStates, votingSets, membership);
+        return new Topology(homeRegion, nodes, nodeStates, votingSets, membership, lostNodes);
+    }
+
+    public Topology withLostNodes(List<String> names) {
+        return new Topology(homeRegion, nodes, nodeStates, votingSets, logMembership, names);
+    }
+
+    public boolean isLost(String node) {
+        return lostNodes.contains(node);
     }
 
     public Optional<NodeSpec> findNode(String name) {
@@ -98,6 +116,13 @@ public record Topology(
     }
 
     /** Returns the nodes that may be assigned further replicas or votes as {@code role}. */
+    public List<String> listAssignableNodes(String region, Role role) {
+        return listActiveNodes(region, role).stream()
+                .filter(node -> !isLost(node))
+                .toList();
+    }
+
+    /** Returns the nodes that serve as {@code role} and are not draining. They include the lost ones. */
     public List<String> listActiveNodes(String region, Role role) {
         return listNodes(region, role).stream()
                 .filter(node -> getState(node) == NodeState.ACTIVE)
@@ -147,7 +172,8 @@ public record Topology(
                         .toList(),
                 states,
                 votingSets,
-                logMembership.removeSpareNodes(other.listLogNodes()::contains));
+                logMembership.removeSpareNodes(other.listLogNodes()::contains),
+                lostNodes);
     }
 
     /** Returns {@link VotingSet#UNKNOWN} for a region that is not in the topology. */

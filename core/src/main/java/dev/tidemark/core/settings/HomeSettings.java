@@ -1,6 +1,7 @@
 package dev.tidemark.core.settings;
 
 import dev.tidemark.core.config.Setting;
+import dev.tidemark.core.config.Units;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,6 +40,15 @@ public final class HomeSettings {
      * the count of its nodes that can be copied from, and at least 2.
      */
     public static final Setting<Integer> MAX_CONCURRENT_MOVES = Setting.ofInt("placement.max_concurrent_moves", 0, 0);
+
+    /** A node that is down for this long has its replicas and votes moved to other nodes. */
+    public static final Setting<Duration> REPLACE_AFTER = new Setting<>("placement.replace_after", "5m", text -> {
+        Duration duration = Units.parseDuration(text);
+        if (duration.toSeconds() < 1) {
+            throw new IllegalArgumentException("expected at least 1s, got [" + text + "]");
+        }
+        return duration;
+    });
 
     /** A new index or rebuild that would place more replicas on one index node is refused. */
     public static final Setting<Integer> MAX_REPLICAS_PER_NODE =

@@ -135,8 +135,12 @@ public final class HealthRoutes {
             problems.add(unprotectedCount + " shards have no second copy that could take over within "
                     + MAX_GREEN_LAG_MS + "ms");
         }
-        if (!status.unavailableNodes().isEmpty()) {
-            problems.add("nodes " + status.unavailableNodes() + " are down or recovering");
+        PlacementHealth placement = new PlacementHealth(point.catalog().topology(), status.region(), indexes);
+        List<String> awaitedNodes = status.unavailableNodes().stream()
+                .filter(node -> !placement.isReplaced(node))
+                .toList();
+        if (!awaitedNodes.isEmpty()) {
+            problems.add("nodes " + awaitedNodes + " are down or recovering");
         }
         Long lagMs = point.lagMs();
         if (lagMs == null || lagMs > MAX_GREEN_LAG_MS || point.stale()) {
@@ -149,8 +153,11 @@ public final class HealthRoutes {
             problems.add("TLS certificates have expired, so nodes cannot reconnect; see [warnings]");
         }
         Status level = problems.isEmpty() ? Status.GREEN : Status.YELLOW;
+        List<String> warnings = new ArrayList<>(placement.listWarnings());
         // The hold affects no read, and an operator may wait for green before the load that ends it.
-        List<String> warnings = point.catalog().writeHold() == null ? List.of() : List.of(WriteHold.DESCRIPTION);
+        if (point.catalog().writeHold() != null) {
+            warnings.add(WriteHold.DESCRIPTION);
+        }
         return new Health(
                 shards.isAvailable() ? level : Status.RED, shards, status.unavailableNodes(), problems, warnings);
     }

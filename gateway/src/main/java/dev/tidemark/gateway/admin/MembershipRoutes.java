@@ -89,6 +89,7 @@ public record MembershipRoutes(HomeCalls home) {
             entry.put("state", node.state().toString())
                     .put("safe_to_stop", node.state() == NodeState.DRAINED)
                     .put("available", node.available())
+                    .put("lost", node.lost())
                     .put("voting_relay", node.votingRelay())
                     .put("spare_log_node", node.spareLogNode())
                     .put("replica_count", node.replicaCount())

@@ -35,9 +35,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
 
     /** Returns the overrides of replica counts that were set at run time, or else the configured ones. */
     Map<String, Integer> resolveReplicaCounts() {
-        return catalog.settings().values().containsKey(HomeSettings.REPLICAS_BY_REGION.key())
-                ? catalog.settings().get(HomeSettings.REPLICAS_BY_REGION)
-                : replicaCountsByRegion;
+        return catalog.settings().getOrDefault(HomeSettings.REPLICAS_BY_REGION, replicaCountsByRegion);
     }
 
     public void checkNewIndexName(String name) {

@@ -40,7 +40,7 @@ public final class MembershipEditor {
     }
 
     /**
-     * A node that is a member already may differ only in its weight, and in its proxy ports, which a new region
+     * A node that is a member already may differ only in its weight, its zone, and in its proxy ports, which a new region
      * extends.
      */
     public Catalog addNodes(List<NodeSpec> addedNodes) {
@@ -52,9 +52,14 @@ public final class MembershipEditor {
                     && !previous.withProxyPorts(node.proxyPorts())
                             .withRaftProxyPorts(node.raftProxyPorts())
                             .withWeight(node.weight())
+                            .withZone(node.zone())
                             .equals(node)) {
                 throw ApiException.illegalArgument("node [" + node.name() + "] exists with another region, roles or "
                         + "address; add the new node under another name, or drain and remove the old one first");
+            }
+            if (node.zone() != null && !node.equals(previous) && !catalog.supports(ClusterVersion.V0_4)) {
+                throw ApiException.illegalArgument(
+                        "node [" + node.name() + "] cannot have a [zone] until every node runs release 0.4.0");
             }
             if (node.hasRole(Role.LOG)
                     && !node.region().equals(topology.homeRegion())
@@ -174,9 +179,7 @@ public final class MembershipEditor {
     }
 
     Catalog setVotingSet(String region, VotingSet votingSet) {
-        Map<String, VotingSet> votingSets = new TreeMap<>(topology.votingSets());
-        votingSets.put(region, votingSet);
-        return createCatalog(topology.withVotingSets(votingSets), catalog.indexes());
+        return createCatalog(topology.withVotingSet(region, votingSet), catalog.indexes());
     }
 
     Catalog setState(String node, NodeState state) {
@@ -271,7 +274,10 @@ public final class MembershipEditor {
                 topology.nodes().stream().filter(removed.negate()).toList(),
                 states,
                 votingSets,
-                topology.logMembership().removeSpareNodes(node -> removed.test(topology.getNode(node))));
+                topology.logMembership().removeSpareNodes(node -> removed.test(topology.getNode(node))),
+                topology.lostNodes().stream()
+                        .filter(node -> !removed.test(topology.getNode(node)))
+                        .toList());
     }
 
     private Catalog createCatalog(Topology nextTopology, List<IndexMetadata> indexes) {

@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public record RegionReconciler(CatalogEditor editor, RegionStatus status, List<String> unavailableLogNodes) {
     /** Returns the catalog after the next step, or the current one if no step is due. */
-    public Catalog planStep(int maxMoveCount) {
+    public Catalog planStep(RegionCapacity capacity, int maxMoveCount) {
         Catalog catalog = editor.catalog();
         if (!isReportCurrent()) {
             return catalog;
@@ -33,7 +33,8 @@ public record RegionReconciler(CatalogEditor editor, RegionStatus status, List<S
                                 && findDrainBlocker(node).isEmpty())
                         .findFirst()
                         .map(node -> membership.setState(node.name(), NodeState.DRAINED)))
-                .orElseGet(() -> new ShardBalancer(editor, status, maxMoveCount).planChanges(isPointCurrent()));
+                .orElseGet(
+                        () -> new ShardBalancer(editor, status, capacity, maxMoveCount).planChanges(isPointCurrent()));
     }
 
     /** Returns why the draining {@code node} is still needed. */

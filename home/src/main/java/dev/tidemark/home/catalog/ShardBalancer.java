@@ -47,9 +47,14 @@ final class ShardBalancer {
             int copyCount,
             CopyQuotas quotas,
             ShardGroups groups,
+            ZoneLimit zoneLimit,
             Map<String, Integer> copyCounts) {
         List<String> getNodes(ShardId shard) {
             return nodesByShard.get(shard.shardNumber());
+        }
+
+        boolean fitsZone(ShardId shard, @Nullable String source, String target) {
+            return zoneLimit.allowsCopy(getNodes(shard), source, target);
         }
 
         /** Returns -1, 0 or 1 if the node, with {@code addedCount} more copies, is below, within or above its quota. */
@@ -71,24 +76,32 @@ final class ShardBalancer {
 
     private final CatalogEditor editor;
     private final RegionStatus status;
+    private final RegionCapacity capacity;
     private final Set<String> activeNodes;
 
-    /** The active nodes that are up. */
+    /** The active nodes that are not lost. */
+    private final Set<String> assignableNodes;
+
+    /** The assignable nodes that are up. */
     private final Set<String> targets;
 
     private final Map<Copy, ReplicaStatus> reports = new HashMap<>();
     private final Map<GenerationId, Placement> placements = new LinkedHashMap<>();
     private final NodeLoads loads;
     private final Map<String, Integer> incomingCounts = new HashMap<>();
+    private final Map<String, Long> incomingBytes = new HashMap<>();
 
     private int remainingMoveCount;
 
     /** With a {@code maxMoveCount} of 0, the region copies one replica at a time for each node that can be a source. */
-    ShardBalancer(CatalogEditor editor, RegionStatus status, int maxMoveCount) {
+    ShardBalancer(CatalogEditor editor, RegionStatus status, RegionCapacity capacity, int maxMoveCount) {
         this.editor = editor;
         this.status = status;
+        this.capacity = capacity;
         activeNodes = new LinkedHashSet<>(editor.catalog().topology().listActiveNodes(status.region(), Role.INDEX));
-        targets = new LinkedHashSet<>(activeNodes);
+        assignableNodes =
+                new LinkedHashSet<>(editor.catalog().topology().listAssignableNodes(status.region(), Role.INDEX));
+        targets = new LinkedHashSet<>(assignableNodes);
         targets.retainAll(status.replicas().keySet());
         loads = new NodeLoads(editor.catalog().topology(), status.region());
         status.replicas()
@@ -106,7 +119,7 @@ final class ShardBalancer {
     }
 
     /**
-     * Drains and replica counts come first, and never wait for the read point, which may be waiting for them. Balancing
+     * Drains, lost nodes and replica counts come first, and never wait for the read point, which may be waiting for them. Balancing
      * waits for the point, for a rebuild, whose cutover changes the loads, and for a node that is down, whose return
      * changes the quotas.
      */
@@ -117,7 +130,8 @@ final class ShardBalancer {
         // A rebuild can last for hours, or pause on a full disk, so its copies do not count against the serving ones.
         repairCopies(placementsByServing.getOrDefault(true, List.of()));
         repairCopies(building);
-        if (pointCurrent && building.isEmpty() && targets.size() == activeNodes.size()) {
+        if (pointCurrent && building.isEmpty() && !targets.isEmpty() && targets.size() == assignableNodes.size()) {
+            placements.values().forEach(this::spreadOverZones);
             // The totals are evened out with the smallest shards, and with larger ones only once those have settled.
             boolean evensTotals = true;
             for (Placement placement : placements.values().stream()
@@ -142,12 +156,16 @@ final class ShardBalancer {
             for (ShardId shard : placement.shards()) {
                 placement.getNodes(shard).stream()
                         .filter(node -> isRecovering(node, shard))
-                        .forEach(this::countIncomingCopy);
+                        .forEach(node -> countIncomingCopy(placement, shard, node));
             }
         }
         for (Placement placement : group) {
             placement.shards().forEach(shard -> dropSurplusCopies(placement, shard));
             addMissingCopies(placement);
+        }
+        group.forEach(placement -> replaceLostCopies(placement, false));
+        if (canAddLoad()) {
+            group.forEach(placement -> replaceLostCopies(placement, true));
         }
     }
 
@@ -171,8 +189,8 @@ final class ShardBalancer {
             for (String node : nodes) {
                 copyCounts.merge(node, 1, Integer::sum);
                 loads.addCopies(node, 1);
-                // A node that is down keeps its copies: it is expected back unless it is drained.
-                movableCount -= activeNodes.contains(node) && !targets.contains(node) ? 1 : 0;
+                // A node that is down keeps its copies: it is expected back unless it is drained or lost.
+                movableCount -= assignableNodes.contains(node) && !targets.contains(node) ? 1 : 0;
             }
         }
         CopyQuotas quotas = new CopyQuotas(targets, loads, shards.size(), Math.max(0, movableCount));
@@ -185,13 +203,16 @@ final class ShardBalancer {
                         nodesByShard,
                         copyCount,
                         quotas,
-                        new ShardGroups(activeNodes, nodesByShard, copyCount),
+                        new ShardGroups(assignableNodes, nodesByShard, copyCount),
+                        new ZoneLimit(assignableNodes, loads, copyCount),
                         copyCounts));
     }
 
     private void dropSurplusCopies(Placement placement, ShardId shard) {
         Comparator<String> removalOrder = Comparator.<String, Boolean>comparing(activeNodes::contains)
                 .thenComparing(node -> isCurrent(node, shard))
+                .thenComparing(assignableNodes::contains)
+                .thenComparing(node -> !placement.zoneLimit().isExceeded(placement.getNodes(shard), node))
                 .thenComparing(orderSources(placement));
         while (placement.getNodes(shard).size() > placement.copyCount()) {
             removeCopy(placement, shard, Collections.min(placement.getNodes(shard), removalOrder));
@@ -213,20 +234,88 @@ final class ShardBalancer {
                     ? countRecovering(placement, shard) == 0
                     : nodes.size() < placement.copyCount() && hasIdleSource(placement, shard);
             if (due) {
-                findTarget(placement, shard).ifPresent(target -> {
-                    drainingNode.ifPresent(node -> removeCopy(placement, shard, node));
-                    addCopy(placement, shard, target);
-                    shards.add(shard);
-                });
+                findTarget(placement, shard, drainingNode.orElse(null), _ -> true)
+                        .ifPresent(target -> {
+                            drainingNode.ifPresent(node -> removeCopy(placement, shard, node));
+                            addCopy(placement, shard, target);
+                            shards.add(shard);
+                        });
             }
         }
     }
 
-    /** Waits for a busy node rather than exceed the quota of another, or leave the shard's group. */
-    private Optional<String> findTarget(Placement placement, ShardId shard) {
+    /**
+     * Moves the copies off lost nodes, for the shards that have, or that lack, a copy on a node that is up. A copy without a target stays.
+     * As after any move, a node that returns keeps its files until the new holder has the read point.
+     */
+    private void replaceLostCopies(Placement placement, boolean hasLiveCopy) {
+        for (ShardId shard : placement.shards()) {
+            List<String> nodes = placement.getNodes(shard);
+            if (nodes.stream().anyMatch(this::isUp) == hasLiveCopy) {
+                nodes.stream()
+                        .filter(node -> activeNodes.contains(node) && !assignableNodes.contains(node) && !isUp(node))
+                        .findFirst()
+                        .ifPresent(source -> maybeMoveCopy(placement, shard, source, _ -> true));
+            }
+        }
+    }
+
+    /** Each copy applies its shard's writes. With half of the weight up, that work at most doubles on average. */
+    private boolean canAddLoad() {
+        return !capacity.isOverloaded()
+                && 2 * targets.stream().mapToInt(loads::getWeight).sum()
+                        >= activeNodes.stream().mapToInt(loads::getWeight).sum();
+    }
+
+    private void spreadOverZones(Placement placement) {
+        for (ShardId shard : placement.shards()) {
+            placement.getNodes(shard).stream()
+                    .filter(node ->
+                            targets.contains(node) && placement.zoneLimit().isExceeded(placement.getNodes(shard), node))
+                    .min(orderSources(placement))
+                    .ifPresent(source -> maybeMoveCopy(
+                            placement, shard, source, target -> placement.fitsZone(shard, source, target)));
+        }
+    }
+
+    private void maybeMoveCopy(Placement placement, ShardId shard, String source, Predicate<String> isEligible) {
+        if (remainingMoveCount > 0 && countRecovering(placement, shard) == 0) {
+            findTarget(placement, shard, source, isEligible.and(node -> hasSpace(placement, shard, node)))
+                    .ifPresent(target -> {
+                        removeCopy(placement, shard, source);
+                        addCopy(placement, shard, target);
+                    });
+        }
+    }
+
+    private boolean canBalance(Placement placement, ShardId shard, String source, String target) {
+        return placement.fitsZone(shard, source, target) && hasSpace(placement, shard, target);
+    }
+
+    private boolean hasSpace(Placement placement, ShardId shard, String node) {
+        return capacity.hasSpace(
+                node,
+                loads.getCopyCount(node) + 1,
+                incomingBytes.getOrDefault(node, 0L) + estimateBytes(placement, shard));
+    }
+
+    private long estimateBytes(Placement placement, ShardId shard) {
+        return capacity.estimateShardBytes(placement.getNodes(shard).stream()
+                .filter(node -> isCurrent(node, shard))
+                .toList());
+    }
+
+    private boolean isUp(String node) {
+        return status.replicas().containsKey(node);
+    }
+
+    /** Waits for a busy node rather than exceed the limit of another zone or the quota of another node, or leave the shard's group. */
+    private Optional<String> findTarget(
+            Placement placement, ShardId shard, @Nullable String source, Predicate<String> isEligible) {
         return targets.stream()
-                .filter(node -> !placement.getNodes(shard).contains(node))
-                .min(Comparator.comparingInt(placement::getAdditionCost)
+                .filter(node -> !placement.getNodes(shard).contains(node) && isEligible.test(node))
+                .min(Comparator.<String, Boolean>comparing(node -> !placement.fitsZone(shard, source, node))
+                        .thenComparingInt(placement::getAdditionCost)
                         .thenComparing(node -> !placement.groups().isInNodeGroup(node, shard))
                         .thenComparing(this::isBusy)
                         .thenComparing(orderTargets(placement)))
@@ -276,8 +365,10 @@ final class ShardBalancer {
             return;
         }
         placement.getNodes(missing).stream()
-                .filter(node ->
-                        targets.contains(node) && !placement.getNodes(spare).contains(node))
+                .filter(node -> targets.contains(node)
+                        && !placement.getNodes(spare).contains(node)
+                        && canBalance(placement, missing, node, target)
+                        && canBalance(placement, spare, source, node))
                 .findFirst()
                 .ifPresent(third -> {
                     removeCopy(placement, missing, third);
@@ -315,7 +406,8 @@ final class ShardBalancer {
                         && (!joinsGroup
                                 || (placement.groups().isInNodeGroup(target, shard)
                                         && !placement.groups().isInNodeGroup(source, shard)))
-                        && countRecovering(placement, shard) == 0) {
+                        && countRecovering(placement, shard) == 0
+                        && canBalance(placement, shard, source, target)) {
                     removeCopy(placement, shard, source);
                     addCopy(placement, shard, target);
                     return true;
@@ -335,10 +427,11 @@ final class ShardBalancer {
         placement.getNodes(shard).add(node);
         placement.copyCounts().merge(node, 1, Integer::sum);
         loads.addCopies(node, 1);
-        countIncomingCopy(node);
+        countIncomingCopy(placement, shard, node);
     }
 
-    private void countIncomingCopy(String node) {
+    private void countIncomingCopy(Placement placement, ShardId shard, String node) {
+        incomingBytes.merge(node, estimateBytes(placement, shard), Long::sum);
         incomingCounts.merge(node, 1, Integer::sum);
         remainingMoveCount--;
     }

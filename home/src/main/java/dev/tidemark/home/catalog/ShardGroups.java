@@ -21,7 +21,7 @@ final class ShardGroups {
     private final Map<String, Integer> groupsByNode = new HashMap<>();
 
     ShardGroups(Set<String> nodes, List<List<String>> nodesByShard, int copyCount) {
-        groupCount = Math.clamp(nodes.size() / Math.max(1, copyCount), 1, nodesByShard.size());
+        groupCount = countGroups(nodes.size(), nodesByShard.size(), copyCount);
         Map<String, int[]> shardCountsByNode = new LinkedHashMap<>();
         nodes.forEach(node -> shardCountsByNode.put(node, new int[groupCount]));
         for (int shardNumber = 0; shardNumber < nodesByShard.size(); shardNumber++) {
@@ -43,6 +43,10 @@ final class ShardGroups {
                 nodeCounts[overlap.group()]++;
             }
         }
+    }
+
+    static int countGroups(int nodeCount, int shardCount, int copyCount) {
+        return Math.clamp(nodeCount / Math.max(1, copyCount), 1, shardCount);
     }
 
     boolean isInNodeGroup(String node, ShardId shard) {

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Role;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Assigns the replicas of a new generation to index nodes. */
 final class ShardPlacement {
@@ -33,11 +36,20 @@ final class ShardPlacement {
                         .getOrDefault(region, List.of())
                         .forEach(nodes -> nodes.forEach(node -> loads.addCopies(node, 1)));
             }
-            List<String> nodes = catalog.topology().listActiveNodes(region, Role.INDEX);
+            List<String> assignableNodes = catalog.topology().listAssignableNodes(region, Role.INDEX);
+            List<String> nodes = assignableNodes.isEmpty()
+                    ? catalog.topology().listActiveNodes(region, Role.INDEX)
+                    : assignableNodes;
             int copyCount =
                     Math.min(1 + replicaCountsByRegion.getOrDefault(region, layout.replicaCount()), nodes.size());
             Map<String, Integer> copyCounts = allocateCopies(nodes, loads, layout.shardCount(), copyCount);
-            placement.put(region, distributeCopies(copyCounts, layout.shardCount(), copyCount));
+            Collection<List<String>> zones = loads.groupByZone(copyCounts.keySet());
+            placement.put(
+                    region,
+                    spreadFirstCopies(
+                            zones.size() == nodes.size()
+                                    ? distributeCopies(copyCounts, layout.shardCount(), copyCount)
+                                    : distributeOverZones(zones, copyCounts, layout.shardCount(), copyCount)));
         }
         return placement;
     }
@@ -54,30 +66,67 @@ final class ShardPlacement {
         for (String node : nodes.stream()
                 .sorted(Comparator.comparingDouble(loads::getLoadWithOneMore))
                 .toList()) {
-            copyCounts.put(node, remainingCount > 0 ? quotas.getMaximum(node) : quotas.getMinimum(node));
-            remainingCount -= quotas.getMaximum(node) - quotas.getMinimum(node);
+            int zoneTotal = nodes.stream()
+                    .filter(other -> loads.areInSameZone(node, other))
+                    .mapToInt(other -> copyCounts.getOrDefault(other, quotas.getMinimum(other)))
+                    .sum();
+            int count = remainingCount > 0 && zoneTotal < quotas.getZoneCapacity()
+                    ? quotas.getMaximum(node)
+                    : quotas.getMinimum(node);
+            copyCounts.put(node, count);
+            remainingCount -= count - quotas.getMinimum(node);
         }
         return copyCounts;
+    }
+
+    /**
+     * Gives each node, zone by zone, the next shards of a cyclic order. A zone thus gets a second copy of a shard only once it has one of
+     * each. The order keeps each of the {@link ShardGroups} together.
+     */
+    private static List<List<String>> distributeOverZones(
+            Collection<List<String>> zones, Map<String, Integer> copyCounts, int shardCount, int copyCount) {
+        int groupCount = ShardGroups.countGroups(copyCounts.size(), shardCount, copyCount);
+        List<Integer> shardOrder = IntStream.range(0, shardCount)
+                .boxed()
+                .sorted(Comparator.comparingInt(number -> number % groupCount))
+                .toList();
+        List<List<String>> shards =
+                Stream.<List<String>>generate(ArrayList::new).limit(shardCount).toList();
+        List<String> holders = zones.stream()
+                .flatMap(List::stream)
+                .flatMap(node -> Collections.nCopies(copyCounts.getOrDefault(node, 0), node).stream())
+                .toList();
+        for (int i = 0; i < holders.size(); i++) {
+            shards.get(shardOrder.get(i % shardCount)).add(holders.get(i));
+        }
+        return shards;
     }
 
     private static List<List<String>> distributeCopies(Map<String, Integer> copyCounts, int shardCount, int copyCount) {
         List<List<String>> shards = new ArrayList<>();
         Map<String, Integer> remainingCounts = new LinkedHashMap<>(copyCounts);
-        Map<String, Integer> firstCopyCounts = new HashMap<>();
+
         for (int shardNumber = 0; shardNumber < shardCount; shardNumber++) {
             remainingCounts.values().removeIf(count -> count == 0);
             List<String> copies = selectNodes(copyCounts, remainingCounts, shardCount - shardNumber, copyCount);
             copies.forEach(node -> remainingCounts.merge(node, -1, Integer::sum));
+            shards.add(copies);
+        }
+        return shards;
+    }
+
+    /** The first copy runs the shard's backfills, so first copies are spread too. */
+    private static List<List<String>> spreadFirstCopies(List<List<String>> shards) {
+        Map<String, Integer> firstCopyCounts = new HashMap<>();
+        for (List<String> copies : shards) {
             if (!copies.isEmpty()) {
-                // The first copy runs the shard's backfills, so first copies are spread too.
                 String first =
                         Collections.min(copies, Comparator.comparingInt(node -> firstCopyCounts.getOrDefault(node, 0)));
                 Collections.rotate(copies, -copies.indexOf(first));
                 firstCopyCounts.merge(first, 1, Integer::sum);
             }
-            shards.add(List.copyOf(copies));
         }
-        return List.copyOf(shards);
+        return shards.stream().map(List::copyOf).toList();
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.tidemark.home.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
@@ -257,7 +258,8 @@ final class Leader {
         }
     }
 
-    void acceptReport(RegionStatus status) {
+    void acceptReport(RegionReport report) {
+        RegionStatus status = report.status();
         Catalog catalog = proposer.getCatalog();
         String region = status.region();
         if (!catalog.topology().listRegions().contains(region)) {
@@ -272,7 +274,7 @@ final class Leader {
         CatalogEditor editor = catalogService.createEditor();
         // The read point passes a re-seed only once the new shards are built, which may need a move off a lost node.
         if (status.link().reseeding()) {
-            planChange(region, () -> membership.evaluateReport(status, editor))
+            planChange(region, () -> membership.evaluateReport(report, editor))
                     .ifPresent(next -> catalogService.changeCatalog(_ -> next));
             return;
         }
@@ -287,7 +289,7 @@ final class Leader {
                 regions.getAppliedSeqNo(region, catalog, 0),
                 regions.collectSecondCopySeqNos(region, catalog));
         planChange(region, () -> rebuilds.evaluateReport(status, editor))
-                .or(() -> planChange(region, () -> membership.evaluateReport(status, editor)))
+                .or(() -> planChange(region, () -> membership.evaluateReport(report, editor)))
                 .ifPresent(next -> catalogService.changeCatalog(_ -> next));
     }
 

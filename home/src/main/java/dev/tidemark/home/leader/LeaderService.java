@@ -64,7 +64,7 @@ public final class LeaderService {
         registerHandler(RefreshRequest.class, (current, _) -> current.refreshRegions());
         registerHandler(RegionReport.class, (current, report) -> {
             current.getFlowControl().updateSearchDelay(report.status().region(), report.searchDelayMicros());
-            current.acceptReport(report.status());
+            current.acceptReport(report);
             return CompletableFuture.completedFuture(new Acknowledgement());
         });
         registerHandler(

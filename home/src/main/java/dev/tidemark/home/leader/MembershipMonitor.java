@@ -1,5 +1,6 @@
 package dev.tidemark.home.leader;
 
+import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
@@ -14,7 +15,9 @@ import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.HomeMove;
 import dev.tidemark.home.catalog.MembershipEditor;
+import dev.tidemark.home.catalog.RegionCapacity;
 import dev.tidemark.home.catalog.RegionReconciler;
+import dev.tidemark.home.catalog.ReplacementPolicy;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.protocol.home.GetNodesRequest.NodeList;
@@ -26,9 +29,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Advances drains and shard moves on the regions' reports, and describes the nodes. Confined to the loop. */
+/** Advances drains, replacements and shard moves on the regions' reports, and describes the nodes. Confined to the loop. */
 final class MembershipMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipMonitor.class);
+
     /** A plan visits every shard of a region, on the sequencer's thread. */
     private static final Duration PLAN_INTERVAL = Duration.ofMillis(250);
 
@@ -37,6 +44,9 @@ final class MembershipMonitor {
     private final RegionMonitor regions;
     private final MemberVersions versions;
     private final int maxMoveCount;
+    private final int maxReplicasPerNode;
+    private final Duration configuredReplaceAfter;
+    private final Map<String, DowntimeTracker> downtimesByRegion = new HashMap<>();
     private final Map<String, Long> planNanosByRegion = new HashMap<>();
     private List<String> logNodes = List.of();
 
@@ -49,19 +59,50 @@ final class MembershipMonitor {
         this.regions = regions;
         versions = term.memberVersions();
         maxMoveCount = term.settings().get(HomeSettings.MAX_CONCURRENT_MOVES);
+        maxReplicasPerNode = term.settings().get(HomeSettings.MAX_REPLICAS_PER_NODE);
+        configuredReplaceAfter = term.settings().get(HomeSettings.REPLACE_AFTER);
     }
 
     /** Returns the catalog after the step that the report calls for. */
-    Catalog evaluateReport(RegionStatus status, CatalogEditor editor) {
+    Catalog evaluateReport(RegionReport report, CatalogEditor editor) {
+        RegionStatus status = report.status();
+        DowntimeTracker downtimes = downtimesByRegion.computeIfAbsent(
+                status.region(), _ -> new DowntimeTracker(regions.getReportTimeout()));
+        downtimes.addReport(report, editor.catalog().topology(), loop.getNanoTime());
         Long planNanos = planNanosByRegion.get(status.region());
         if (planNanos != null && loop.getNanoTime() - planNanos < PLAN_INTERVAL.toNanos()) {
             return editor.catalog();
         }
         planNanosByRegion.put(status.region(), loop.getNanoTime());
         HomeMove.GroupStatus group = describeGroup(editor.catalog());
+        RegionReconciler reconciler = new RegionReconciler(editor, status, group.unavailableNodes());
+        RegionCapacity capacity =
+                new RegionCapacity(report.diskUsages(), report.searchDelayMicros(), maxReplicasPerNode);
         return new HomeMove(editor)
                 .planStep(group)
-                .orElseGet(() -> new RegionReconciler(editor, status, group.unavailableNodes()).planStep(maxMoveCount));
+                .or(() -> reconciler.isReportCurrent()
+                        ? planReplacement(editor, status, group, downtimes)
+                        : Optional.empty())
+                .orElseGet(() -> reconciler.planStep(capacity, maxMoveCount));
+    }
+
+    private Optional<Catalog> planReplacement(
+            CatalogEditor editor, RegionStatus status, HomeMove.GroupStatus group, DowntimeTracker downtimes) {
+        Catalog catalog = editor.catalog();
+        if (!catalog.supports(ClusterVersion.V0_4)) {
+            return Optional.empty();
+        }
+        Topology topology = catalog.topology();
+        Duration replaceAfter = catalog.settings().getOrDefault(HomeSettings.REPLACE_AFTER, configuredReplaceAfter);
+        Optional<Topology> step = new ReplacementPolicy(topology, editor.seqNo(), status, group)
+                .planStep(downtimes.assessLiveness(topology, status.region(), replaceAfter, loop.getNanoTime()));
+        step.ifPresent(next -> LOG.info(
+                "the lost nodes are now {}, the voting relays of region [{}] {}, and the log nodes {}",
+                next.lostNodes(),
+                status.region(),
+                next.listVotingRelays(status.region()),
+                next.listLogNodes()));
+        return step.map(next -> catalog.withSeqNo(editor.seqNo()).withTopology(next));
     }
 
     NodeList describeNodes(CatalogEditor editor) {
@@ -139,7 +180,15 @@ final class MembershipMonitor {
         if (topology.getState(node.name()) == NodeState.DRAINED
                 && group.leavingNodes().contains(node.name())) {
             return new NodeStatus(
-                    node, NodeState.DRAINING, null, false, 0, "it is leaving the Raft group", buildNumber, false);
+                    node,
+                    NodeState.DRAINING,
+                    null,
+                    false,
+                    0,
+                    "it is leaving the Raft group",
+                    buildNumber,
+                    false,
+                    false);
         }
         NodeState state = topology.getState(node.name());
         Optional<RegionReconciler> report = regions.findRecentStatus(node.region())
@@ -158,6 +207,7 @@ final class MembershipMonitor {
                                 .orElse("the leader waits for a report of region [" + node.region() + "]")
                         : null,
                 buildNumber,
-                topology.isSpareLogNode(node.name()));
+                topology.isSpareLogNode(node.name()),
+                topology.isLost(node.name()));
     }
 }

@@ -125,7 +125,7 @@ final class DiskBudget {
         merges.exclusiveCount += byteCount >= EXCLUSIVE_MERGE_BYTES ? mergeCount : 0;
     }
 
-    private long computeReserveBytes() {
+    long computeReserveBytes() {
         return Math.min(MAX_RESERVE_BYTES, totalBytes.getAsLong() / 10);
     }
 

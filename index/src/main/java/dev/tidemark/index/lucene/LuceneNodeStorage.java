@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
@@ -13,11 +14,13 @@ import dev.tidemark.index.store.DiskPressure;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.mapping.Schema;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,6 +142,29 @@ public final class LuceneNodeStorage implements NodeStorage {
     @Override
     public long measureFreeBytes() {
         return path.toFile().getUsableSpace();
+    }
+
+    /** Reads the size of every file. Blocks. */
+    public DiskUsage measureDiskUsage() {
+        LongSummaryStatistics sizes = streamChildren(path.toFile())
+                .filter(child -> SHARD_DIRECTORY_NAME.matcher(child.getName()).matches())
+                .mapToLong(LuceneNodeStorage::measureBytes)
+                .summaryStatistics();
+        return new DiskUsage(
+                sizes.getSum(), Math.max(0, sizes.getMax()), measureFreeBytes() - diskBudget.computeReserveBytes());
+    }
+
+    /** Unlike {@link Files#walk}, it tolerates concurrent deletes. */
+    private static long measureBytes(File file) {
+        return file.isDirectory()
+                ? streamChildren(file)
+                        .mapToLong(LuceneNodeStorage::measureBytes)
+                        .sum()
+                : file.length();
+    }
+
+    private static Stream<File> streamChildren(File directory) {
+        return Stream.ofNullable(directory.listFiles()).flatMap(Stream::of);
     }
 
     /** Returns a new snapshot with the documents of {@code snapshot}, and no segment on the heap. It blocks. */

@@ -33,6 +33,7 @@ public record GetNodesRequest() implements Request<GetNodesRequest.NodeList> {
      * @param replicaCount the replicas that the catalog places on it
      * @param drainBlocker why a draining node is not drained yet
      * @param buildNumber what it has announced to the leader, if anything
+     * @param lost whether it has been down for {@code placement.replace_after}
      */
     public record NodeStatus(
             NodeSpec spec,
@@ -42,7 +43,8 @@ public record GetNodesRequest() implements Request<GetNodesRequest.NodeList> {
             int replicaCount,
             @Nullable String drainBlocker,
             @Nullable Integer buildNumber,
-            boolean spareLogNode) {}
+            boolean spareLogNode,
+            boolean lost) {}
 
     @Override
     public Class<NodeList> getResponseType() {

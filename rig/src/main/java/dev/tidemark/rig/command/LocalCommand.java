@@ -148,8 +148,9 @@ public final class LocalCommand implements OptionalCommand {
             @Mixin DirectoryOption directory,
             @Parameters(paramLabel = "NODE") String node,
             @Option(names = "--region", required = true, paramLabel = "REGION") String region,
+            @Option(names = "--zone", paramLabel = "ZONE") @Nullable String zone,
             @Option(names = "--roles", required = true, split = ",", paramLabel = "ROLE") List<Role> roles) {
-        directory.attachCluster().addNode(node, region, roles);
+        directory.attachCluster().addNode(node, region, zone, roles);
     }
 
     @Command(

@@ -153,7 +153,8 @@ record ClusterDirectory(Path root) {
             Long pid = state.pids().get(node.name());
             if (pid != null) {
                 String dataDirectory = getDataDirectory(node.name()).toString();
-                nodes.put(node.name(), new Endpoints.Node(node.region(), node.roles(), pid, dataDirectory));
+                nodes.put(
+                        node.name(), new Endpoints.Node(node.region(), node.zone(), node.roles(), pid, dataDirectory));
             }
         }
         return new Endpoints(topology.homeRegion(), regions, nodes);

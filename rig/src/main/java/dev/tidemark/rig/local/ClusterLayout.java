@@ -41,7 +41,8 @@ final class ClusterLayout {
         for (String region : regions) {
             List<List<Role>> roleSets = assignRoles(spec.countLogNodes(region));
             for (int i = 0; i < roleSets.size(); i++) {
-                nodes.add(createNode(region + "-" + (i + 1), region, roleSets.get(i)));
+                nodes.add(createNode(region + "-" + (i + 1), region, roleSets.get(i))
+                        .withZone(spec.findZone(i)));
             }
         }
         if (nextPort > basePort + PORT_BLOCK_SIZE) {

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Role;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The contents of {@code endpoints.json}. Regions and nodes are in configuration order, home first. */
 public record Endpoints(String home, Map<String, Region> regions, Map<String, Node> nodes) {
@@ -20,6 +22,10 @@ public record Endpoints(String home, Map<String, Region> regions, Map<String, No
     /** {@code pid} is that of the node's latest process, which may have ended. */
     public record Node(
             String region,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String zone,
+
             List<Role> roles,
             long pid,
             @JsonProperty("data_dir") String dataDir) {}

@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of separate processes on this machine, whose regions are connected through a WAN emulator. Its state is in
@@ -188,8 +189,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Adds a node to {@code cluster.yaml} and starts it. It joins once {@code tidemark cluster add} names it. */
     public void addNode(String name, String region, List<Role> roles) {
+        addNode(name, region, null, roles);
+    }
+
+    public void addNode(String name, String region, @Nullable String zone, List<Role> roles) {
         getEndpoints().getRegion(region);
-        addNodes(region, Map.of(name, roles.stream().distinct().toList()), Duration.ZERO);
+        addNodes(region, zone, Map.of(name, roles.stream().distinct().toList()), Duration.ZERO);
     }
 
     /** Is {@link #addNode} for the three nodes of a new region, which is {@code roundTrip} from every other. */
@@ -201,7 +206,7 @@ public final class LocalCluster implements AutoCloseable {
         rolesByNode.put(region + "-1", List.of(Role.RELAY, Role.INDEX));
         rolesByNode.put(region + "-2", List.of(Role.RELAY, Role.INDEX, Role.GATEWAY));
         rolesByNode.put(region + "-3", List.of(Role.RELAY, Role.INDEX, Role.GATEWAY));
-        addNodes(region, rolesByNode, roundTrip);
+        addNodes(region, null, rolesByNode, roundTrip);
     }
 
     /** Removes nodes from {@code cluster.yaml}, stops them and deletes their data. */
@@ -215,13 +220,14 @@ public final class LocalCluster implements AutoCloseable {
         });
     }
 
-    private void addNodes(String region, Map<String, List<Role>> rolesByNode, Duration roundTrip) {
+    private void addNodes(
+            String region, @Nullable String zone, Map<String, List<Role>> rolesByNode, Duration roundTrip) {
         if (rolesByNode.containsKey(WanProcess.NAME)) {
             throw new IllegalArgumentException("the name [" + WanProcess.NAME + "] is that of the WAN emulator");
         }
         directory.runLocked(() -> {
             getEmulator().requireRunning();
-            new NodeProvisioner(directory).addNodes(region, rolesByNode, roundTrip);
+            new NodeProvisioner(directory).addNodes(region, zone, rolesByNode, roundTrip);
             sendCommand(new WanCommand(Action.RELOAD, WanCommand.ANY_REGION, WanCommand.ANY_REGION, false, 0));
             rolesByNode.keySet().forEach(node -> ClusterLauncher.launchNode(directory, node));
         });

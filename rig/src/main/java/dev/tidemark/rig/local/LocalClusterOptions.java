@@ -54,6 +54,9 @@ public final class LocalClusterOptions {
             description = "Regions with log nodes: 1, or 3 to survive the loss of home (default: ${DEFAULT-VALUE}).")
     int logRegionCount = 1;
 
+    @Option(names = "--zones", paramLabel = "N", description = "Zones in each region (default: none).")
+    int zoneCount;
+
     @Option(names = "--index-nodes", paramLabel = "N", description = "Index nodes in each region (default: 3).")
     int indexNodeCount;
 
@@ -74,6 +77,7 @@ public final class LocalClusterOptions {
         LocalClusterSpec.Builder builder = LocalClusterSpec.builder()
                 .regionCount(regionCount)
                 .logRegionCount(logRegionCount)
+                .zoneCount(zoneCount)
                 .indexNodeCount(indexNodeCount)
                 .separateRoles(separateRoles)
                 .heap(heap)

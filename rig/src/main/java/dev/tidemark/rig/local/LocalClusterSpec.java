@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The shape of a cluster on one machine.
  *
  * @param logRegionCount 1 for log nodes at home only, or 3 for two at home, two in the nearest region and one in the next
+ * @param zoneCount the zones of each region, to which its nodes are assigned round-robin; 0 for none
  * @param separateRoles whether each process has one role. Otherwise a region's first three processes have several.
  * @param sharesProcess whether the nodes of all regions but the last run in one JVM, which takes several times less
  *     CPU time than one for each. Those nodes cannot be killed or paused.
@@ -28,6 +29,7 @@ public record LocalClusterSpec(
         int regionCount,
         int logNodeCount,
         int logRegionCount,
+        int zoneCount,
         int indexNodeCount,
         boolean separateRoles,
         boolean sharesProcess,
@@ -44,9 +46,11 @@ public record LocalClusterSpec(
     static final List<String> REGION_NAMES = List.of("us-east", "us-west", "eu", "ap", "au", "sa", "af", "me");
 
     private static final int MAX_INDEX_NODE_COUNT = 32;
+    private static final int MAX_ZONE_COUNT = 26;
 
     public LocalClusterSpec {
         requireRange("region count", regionCount, 1, REGION_NAMES.size());
+        requireRange("zone count", zoneCount, 0, MAX_ZONE_COUNT);
         requireRange("index node count", indexNodeCount, 1, MAX_INDEX_NODE_COUNT);
         if (logNodeCount != 3 && logNodeCount != 5) {
             throw new IllegalArgumentException("expected 3 or 5 log nodes, got " + logNodeCount);
@@ -70,6 +74,12 @@ public record LocalClusterSpec(
 
     List<String> listRegions() {
         return REGION_NAMES.subList(0, regionCount);
+    }
+
+    /** Returns the zone of a region's node at {@code nodeIndex}. */
+    @Nullable
+    String findZone(int nodeIndex) {
+        return zoneCount == 0 ? null : Character.toString('a' + nodeIndex % zoneCount);
     }
 
     int countLogNodes(String region) {
@@ -102,6 +112,7 @@ public record LocalClusterSpec(
         private int regionCount = 5;
         private @Nullable Integer logNodeCount;
         private int logRegionCount = 1;
+        private int zoneCount;
         private int indexNodeCount;
         private boolean separateRoles;
         private boolean sharesProcess;
@@ -133,6 +144,11 @@ public record LocalClusterSpec(
 
         public Builder logRegionCount(int count) {
             logRegionCount = count;
+            return this;
+        }
+
+        public Builder zoneCount(int count) {
+            zoneCount = count;
             return this;
         }
 
@@ -204,6 +220,7 @@ public record LocalClusterSpec(
                     regionCount,
                     Objects.requireNonNullElse(logNodeCount, logRegionCount == 1 ? 3 : 5),
                     logRegionCount,
+                    zoneCount,
                     indexNodeCount == 0 ? Math.max(DEFAULT_INDEX_NODE_COUNT, copyCount) : indexNodeCount,
                     separateRoles,
                     sharesProcess,

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds nodes to the files of a local cluster, and removes them, as an operator provisions machines. The catalog learns
@@ -42,7 +43,7 @@ record NodeProvisioner(ClusterDirectory directory) {
     }
 
     /** Assigns ports to the nodes, and to the emulated links that they need. A new region is {@code roundTrip} from all. */
-    void addNodes(String region, Map<String, List<Role>> rolesByNode, Duration roundTrip) {
+    void addNodes(String region, @Nullable String zone, Map<String, List<Role>> rolesByNode, Duration roundTrip) {
         State state = directory.readState();
         List<WanSpec.Route> routes = new ArrayList<>(state.wan().routes());
         Iterator<Integer> ports = listFreePorts(state).iterator();
@@ -50,8 +51,9 @@ record NodeProvisioner(ClusterDirectory directory) {
         rolesByNode.forEach((name, roles) -> {
             int raftPort = roles.contains(Role.LOG) ? takePort(ports) : 0;
             int httpPort = roles.contains(Role.GATEWAY) ? takePort(ports) : 0;
-            nodes.add(new NodeSpec(
-                    name, region, roles, ClusterLayout.HOST, takePort(ports), raftPort, httpPort, Map.of()));
+            nodes.add(
+                    new NodeSpec(name, region, roles, ClusterLayout.HOST, takePort(ports), raftPort, httpPort, Map.of())
+                            .withZone(zone));
         });
         List<String> regions = nodes.stream().map(NodeSpec::region).distinct().toList();
         List<String> logRegions = state.topology().withNodes(nodes).listLogRegions();

@@ -42,7 +42,9 @@ final class FaultInjector {
             cluster.getSimulation().runFor(Duration.ofNanos(drawNanos(MAX_FAULT_GAP_MS)));
         }
         endFaults();
-        if (random.nextBoolean()) {
+        if (cluster.getScenario().hasZones()) {
+            new ZoneLoss(cluster, workload).loseNodesUnattended();
+        } else if (random.nextBoolean()) {
             new PersistentFault(cluster, workload, partitions).awaitProgress();
         } else if (random.nextInt(3) > 0) {
             String region = cluster.getScenario()

@@ -5,11 +5,9 @@ import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.rig.simulation.LogNode.Append;
 import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,7 +28,7 @@ final class LogGroup {
     private final Consumer<LogEntry> commitListener;
     private final Supplier<Topology> committedTopology;
     private final Map<String, LogNode> members = new TreeMap<>();
-    private final Set<String> formerMembers = new HashSet<>();
+    private final Map<String, LogNode> formerMembers = new TreeMap<>();
     private @Nullable LogNode leader;
     private long term;
     private int missedHeartbeatCount;
@@ -46,13 +44,11 @@ final class LogGroup {
 
     /** Adds the process of a log node, in place of its previous one. */
     void addMember(LogNode member) {
-        if (!hasLeftGroup(member.getName())) {
-            members.put(member.getName(), member);
-        }
+        (hasLeftGroup(member.getName()) ? formerMembers : members).put(member.getName(), member);
     }
 
     boolean hasLeftGroup(String node) {
-        return formerMembers.contains(node);
+        return formerMembers.containsKey(node);
     }
 
     /** Keeps drained nodes in the group, as Raft does while a new member catches up. */
@@ -110,6 +106,7 @@ final class LogGroup {
         } else if (reachesMajority(leader)) {
             missedHeartbeatCount = 0;
             commitAppends(leader);
+            readmitMembers();
             maybeRemoveMember();
             maybeReturnHome();
         } else if (++missedHeartbeatCount > MAX_MISSED_HEARTBEAT_COUNT) {
@@ -136,6 +133,15 @@ final class LogGroup {
         }
     }
 
+    private void readmitMembers() {
+        for (String node : committedTopology.get().listLogNodes()) {
+            LogNode former = formerMembers.get(node);
+            if (former != null && reachesMajority(former)) {
+                members.put(node, formerMembers.remove(node));
+            }
+        }
+    }
+
     private void maybeRemoveMember() {
         List<String> logNodes = committedTopology.get().listLogNodes();
         members.keySet().stream()
@@ -147,8 +153,7 @@ final class LogGroup {
                     if (findLeader().equals(Optional.of(node))) {
                         deposeLeader();
                     } else {
-                        members.remove(node);
-                        formerMembers.add(node);
+                        formerMembers.put(node, members.remove(node));
                     }
                 });
     }

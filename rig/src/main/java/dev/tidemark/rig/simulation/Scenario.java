@@ -5,6 +5,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.settings.HomeSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +23,17 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
     /** From this seed on, regions other than home have log nodes. */
     static final long FIRST_LOG_REGIONS_SEED = 1_000_000_001;
 
+    /** From this seed on, nodes have zones, and are replaced so soon that most faults begin a replacement. The log nodes are at home. */
+    static final long FIRST_ZONES_SEED = 2_000_000_001;
+
     private static final List<String> REGIONS = List.of("home", "eu", "ap");
     private static final int NODES_PER_ROLE = 3;
 
     static Scenario createFromSeed(long seed) {
         RandomGenerator random = new SplittableRandom(seed).split();
+        boolean hasLogRegions = seed >= FIRST_LOG_REGIONS_SEED && seed < FIRST_ZONES_SEED;
         List<NodeSpec> nodes = new ArrayList<>();
-        for (String region : REGIONS.subList(0, random.nextInt(4) == 0 || seed >= FIRST_LOG_REGIONS_SEED ? 3 : 2)) {
+        for (String region : REGIONS.subList(0, random.nextInt(4) == 0 || hasLogRegions ? 3 : 2)) {
             addRegion(nodes, region, random.nextInt(3) == 0);
         }
         addSpareNodes(nodes, random);
@@ -52,7 +57,10 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
             }
         }
         Topology topology = new Topology(REGIONS.getFirst(), nodes);
-        if (seed >= FIRST_LOG_REGIONS_SEED) {
+        if (seed >= FIRST_ZONES_SEED) {
+            topology = assignZones(topology, random);
+            settings.put(HomeSettings.REPLACE_AFTER.key(), selectElement(random, List.of("1s", "1s", "3s")));
+        } else if (hasLogRegions) {
             boolean movesWholeLog = random.nextInt(4) == 0;
             topology = movesWholeLog ? addSpareLogNodes(topology) : spreadLogNodes(topology);
             if (movesWholeLog || random.nextBoolean()) {
@@ -60,6 +68,20 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
             }
         }
         return new Scenario(topology, new Settings(settings), faultKinds);
+    }
+
+    /** A node's zone is the number in its name, except that a spare node and one other node in eight get any zone. */
+    private static Topology assignZones(Topology topology, RandomGenerator random) {
+        return topology.withNodes(topology.nodes().stream()
+                .map(node -> node.withZone(
+                        node.name().contains("spare") || random.nextInt(8) == 0
+                                ? Integer.toString(1 + random.nextInt(NODES_PER_ROLE))
+                                : node.name().replaceAll("\\D", "")))
+                .toList());
+    }
+
+    boolean hasZones() {
+        return topology.nodes().getFirst().zone() != null;
     }
 
     /** Places the log nodes 2+2+1, apart from those that {@link #addSpareNodes} has added. */

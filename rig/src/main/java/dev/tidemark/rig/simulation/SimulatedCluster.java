@@ -168,7 +168,8 @@ final class SimulatedCluster {
     /** Describes every relay and replica, for a failure message. */
     String describeState() {
         StringBuilder text = new StringBuilder("\n  home " + history.getState().tick());
-        text.append("\n  " + getCatalog().topology().nodeStates() + " "
+        text.append("\n  " + getCatalog().topology().nodeStates() + " lost "
+                + getCatalog().topology().lostNodes() + " "
                 + getCatalog().topology().votingSets());
         for (IndexMetadata index : getCatalog().indexes()) {
             text.append("\n  index " + index.id() + " " + index.activeGenerations());

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class ClusterSimulationTest {
     private static final int SEED_COUNT = 1_000;
     private static final int LOG_REGIONS_SEED_COUNT = 150;
+    private static final int ZONES_SEED_COUNT = 100;
 
     @Test
     void keepsInvariantsAndConvergesForFixedSeeds() {
@@ -25,6 +26,17 @@ class ClusterSimulationTest {
     void keepsInvariantsAndConvergesWithLogNodesInSeveralRegions() {
         List<SeedRun> runs = new ArrayList<>();
         new SeedRange(Scenario.FIRST_LOG_REGIONS_SEED, LOG_REGIONS_SEED_COUNT)
+                .runSeeds(Runtime.getRuntime().availableProcessors(), false, runs::add);
+
+        assertThat(runs.stream().filter(run -> run.failure() != null).map(SeedRun::describeFailure))
+                .isEmpty();
+    }
+
+    @Test
+    void keepsInvariantsAndReplacesLostNodesAndZonesUnattended() {
+        List<SeedRun> runs = new ArrayList<>();
+
+        new SeedRange(Scenario.FIRST_ZONES_SEED, ZONES_SEED_COUNT)
                 .runSeeds(Runtime.getRuntime().availableProcessors(), false, runs::add);
 
         assertThat(runs.stream().filter(run -> run.failure() != null).map(SeedRun::describeFailure))

@@ -186,7 +186,8 @@ class LogMembershipTest {
                             cluster.getTopology().nodes(),
                             Map.of(drained, NodeState.DRAINED),
                             Map.of(),
-                            LogMembership.DEFAULT));
+                            LogMembership.DEFAULT,
+                            List.of()));
             await().until(() -> cluster.awaitLeader().log().hasLeftGroup(drained));
             cluster.killAll();
             cluster.removeNodeSpec(drained);
