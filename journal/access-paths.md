@@ -38,7 +38,19 @@ and takes a keyword's bounds from its term count.
 The marketplace mix of [planner/](planner/), on 3 million listings, chose 113 bytes per row by itself: category, brand, condition and price in the first word, the date and the position
 in the second, and the location in the third, with copies by category, brand, cell and price. Those are the copies of the prototype.
 
-ARRAYS
+### Fields without paths
+
+[ArraySearches.java](access-paths/ArraySearches.java) searches arrays in 300,000 documents. These are medians and ranges of six alternating runs on the busy machine, in CPU µs per search.
+**A term with a range on an array was slower in five of the six pairs.** It has not been profiled; the others are within the noise.
+
+| search | 0.3.0 | now |
+| --- | --- | --- |
+| Range | 294 (261-333) | 286 (238-323) |
+| Term and range | 118 (97-154) | 144 (129-178) |
+| Two terms | 43 (36-44) | 42 (36-51) |
+| Sort | 116 (80-142) | 115 (97-137) |
+| Facet | 229 (207-275) | 239 (186-279) |
+| Distance | 1,179 (1,050-1,439) | 1,214 (947-1,364) |
 
 ## The reader's distance
 
