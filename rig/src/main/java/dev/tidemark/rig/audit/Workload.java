@@ -133,7 +133,8 @@ final class Workload {
             case 12, 13, 14 -> Kind.UPDATE;
             case 15, 16 -> Kind.UPSERT;
             case 17, 18 -> Kind.UPDATE_NOOP;
-            case 20, 21, 22, 23, 24 -> Kind.INCREMENT;
+            // A leader of release 0.3.0 refuses scripts.
+            case 20, 21, 22, 23, 24 -> clusterVersion.isAtLeast(ClusterVersion.V0_4) ? Kind.INCREMENT : Kind.UPDATE;
             default ->
                 switch (random.nextInt(3)) {
                     case 0 -> Kind.DELETE;
