@@ -2,6 +2,7 @@ package dev.tidemark.home.store;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
+import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.core.runtime.ThreadEventLoop;
@@ -24,6 +25,7 @@ public final class StoreWriter implements AutoCloseable {
     private static final int MAX_QUEUED_BYTES = (int) FixedPool.STORE_QUEUE.getBytes();
     private static final int FULL_GROUP_BYTES = MAX_QUEUED_BYTES / 8;
     private static final int UPDATE_OVERHEAD_BYTES = 256;
+    private static final int RECORD_OVERHEAD_BYTES = 128;
 
     /** A larger group has more writes to one document, and denser keys, so each of its writes costs less. */
     private static final Duration GROUP_INTERVAL = Duration.ofMillis(50);
@@ -57,9 +59,7 @@ public final class StoreWriter implements AutoCloseable {
 
     /** Queues {@code update}, and blocks while the queue is full. */
     public void submitUpdate(StoreUpdate update) {
-        long recordBytes = update.batch() == null
-                ? 0
-                : RecordCodec.getDecodedSize(update.batch().payload());
+        long recordBytes = update.batch() == null ? 0 : estimateHeapBytes(update.batch());
         int byteCount = (int) Math.min(UPDATE_OVERHEAD_BYTES + recordBytes, MAX_QUEUED_BYTES / 2);
         queueCapacity.acquireUninterruptibly(byteCount);
         synchronized (this) {
@@ -72,6 +72,12 @@ public final class StoreWriter implements AutoCloseable {
                 loop.schedule(GROUP_INTERVAL, () -> sealGroupIfStartsWith(update));
             }
         }
+    }
+
+    /** The positions of a batch with a catalog can be mostly unused. */
+    private static long estimateHeapBytes(Batch batch) {
+        long recordCount = batch.hasCatalog() ? 0 : batch.lastSeqNo() - batch.firstSeqNo() + 1;
+        return RecordCodec.getDecodedSize(batch.payload()) + recordCount * RECORD_OVERHEAD_BYTES;
     }
 
     /** Blocks until every submitted update has been written, or dropped because the store has failed. */
