@@ -32,7 +32,7 @@ CPU in µs per write. They omit sockets, Raft, hand-offs, and RocksDB's flushes 
 | Decode, on each follower and relay | 1.24, 1.25, 1.06 | 0.59, 0.55, 0.63 | 1.17, 1.19, 1.18 | 0.18, 0.17, 0.19 |
 
 The goal's traffic takes 47 Mbit/s in small records, and 348 in full ones. A put with its patch attached, which the first design had, would be slightly larger than a full
-record, so it was not built. The roofline of a standard write is its 35% of whole listings, at about 145 bytes with this compression.
+record, so it was not built. The roofline of a standard write is its 35% of whole listings, estimated at 145 bytes with this compression.
 
 **The leader gains nothing on the standard mix.** It compresses half as much, but an index operation now reads the stored source, to find out whether only attributes have changed.
 That adds 1 to 3 µs to the mean write, and a disk read per edit where the sources exceed memory. A hash of the source without its numbers, in the metadata row, would avoid it, and was not tried.
@@ -43,7 +43,7 @@ estimate, but `RecentWrites` would need states without a source.
 ## The backfill
 
 `models/backfill.pml` got updates before any code did. An update beyond the requested range is skipped, as a put is. Inside it, the update is applied at once if the shard has its content,
-and the id's last one is kept and merged into the chunk's put. The model holds in 1.1 million states, and fails without any one of these rules:
+and the id's last one is kept and merged into the chunk's put. The model holds for four records and two gaps (33 million states), and fails without any one of these rules:
 
 | without | what goes wrong |
 | --- | --- |
@@ -54,6 +54,8 @@ and the id's last one is kept and merged into the chunk's put. The model holds i
 | Cumulative patches | The kept update lacks the field of the one before it. |
 
 The wrong guess of 0.1.0 was that kept patches must survive a crash. After a restart every chunk is requested with a mark past them.
+
+The simulation sends updates and increments, and passes 1,000 seeds. Of its first 60, 24 fail if the update is not kept, and 8 if patches are not cumulative.
 
 ## The store
 
