@@ -1,7 +1,7 @@
 # The shard: immutable content, update files and derived rows
 
 2027-01-09. **Decision:** a shard has three layers, and each is correct without those below it in this table.
-Sections 1 to 3 describe what was built. Sections 4 to 10 are the plan, from which the measured parts deviate where they say so: [update-tables.md](update-tables.md), [ordered-copies.md](ordered-copies.md) and [mapped-postings.md](mapped-postings.md). Thresholds without a source are starting values.
+Sections 1 to 3 describe what was built. Sections 4 to 10 are the plan, from which the measured parts deviate where they say so: [update-tables.md](update-tables.md), [text-executor.md](text-executor.md), [ordered-copies.md](ordered-copies.md) and [mapped-postings.md](mapped-postings.md). Thresholds without a source are starting values.
 
 | layer | holds | is stored in | serves |
 | --- | --- | --- | --- |

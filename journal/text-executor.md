@@ -31,6 +31,30 @@ CPU µs saved per search. The mix took 470 to 530.
 The last change was measured without a switch, by [ShardBenchmark](planner/ShardBenchmark.java) on 3 million listings, with the most frequent words included. A competitive document
 matches a `should` clause or reaches the threshold without it, so that union now leads. Together with tests on a frequent term's bits, it took `similar_listings` from 1.7 times the cost in 0.3.0 to 0.5, and `phrase_boost` from 1.35 to 0.36.
 
+## Beside 0.3.0
+
+ShardBenchmark at commit `245768b8`, on 2 million listings under writes, with five JVMs at once on a dedicated virtual machine. CPU µs in three runs; the host was contended in the first.
+That commit has packed rows and the new merge policy, but not the planner's later tuning. The requests include the most frequent words.
+
+| searches | 0.3.0 | mapped postings | the same build on 0.3.0's segments |
+| --- | --- | --- | --- |
+| **Marketplace mix** | 656, 422, 354 | 629, 461, 466 | 1,535, 791, 788 |
+| ... text, `and` | 393, 258, 214 | 412, 301, 303 | 1,290, 622, 623 |
+| ... text, `or` | 781, 528, 443 | 866, 648, 657 | 2,195, 1,229, 1,221 |
+| ... `function_score` | 707, 451, 371 | 782, 566, 571 | 1,877, 1,007, 1,001 |
+| ... text by date or price | 443, 295, 250 | 532, 402, 403 | 1,292, 653, 639 |
+| `similar_listings` | 23,402, 16,463, 17,431 | 8,932, 6,825, 7,298 | |
+| `phrase_boost` | 7,959, 5,519, 6,009 | 3,075, 2,176, 2,420 | |
+| `query_syntax` | 11,646, 7,802, 7,743 | 5,612, 4,166, 4,676 | |
+| A [phrase](text-executor/requests.jsonl) in descriptions | 13,785, 9,096, 9,841 | 6,444, 4,637, 4,947 | |
+| Fuzzy words without a prefix | 13,361, 9,080, 9,844 | 9,147, 7,136, 7,516 | |
+| `fuzzy_text` | 12,565, 8,104, 8,780 | 9,854, 8,208, 8,110 | |
+| `nearby_ranking` | 5,517, 3,749, 4,217 | 5,707, 4,280, 4,666 | |
+| `followed_feed` | 1,753, 1,005, 1,028 | 2,241, 1,468, 1,374 | |
+
+The three prefix requests, `highlight`, `price_guide` and `saved_search_count` took 0.8 to 1.13 times their cost in 0.3.0.
+**So the mix's text searches are 1.05 to 1.6 times slower at this size, and the goal of a fifth is missed.** Larger shards were not measured here.
+
 ## Roofline
 
 [mapped-postings.md](mapped-postings.md#roofline) has 70 µs for the text of 4 million listings, in one segment and without lookups, statistics or verification, and about 120 for its experimental executor.

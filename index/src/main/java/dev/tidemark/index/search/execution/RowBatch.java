@@ -108,7 +108,7 @@ final class RowBatch {
     /** Reads {@code tableWords} at doc ids that never fall. Returns whether a copy of those words serves, or would serve, the read. */
     boolean readWords(WordReader tableWords, int[] readDocIds, int readCount, long[] words) {
         int columnIndex = readCount < MIN_READ_COUNT ? -1 : findColumnIndex(tableWords);
-        boolean listed = columnIndex >= 0 && tryFindSlots(readDocIds, readCount);
+        boolean listed = columnIndex >= 0 && readCount <= foundSlots.length && tryFindSlots(readDocIds, readCount);
         ColumnVersion copiedWords = listed ? findCopiedWords(columnIndex) : null;
         if (copiedWords == null) {
             tableWords.readValues(readDocIds, readCount, words);
