@@ -26,6 +26,8 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [admission-classes](admission-classes.md) | How a batch job yields to other writes and to searches |
 | [write-hold](write-hold.md) | Holding writes after a restore |
 | [cluster-version](cluster-version.md) | One committed version, and how earlier builds are refused |
+| [small-records](small-records.md) | Attribute updates without their source; their rule in a backfill; scripts |
+| [recovery-fixes-test](recovery-fixes-test.md) | An independent test of the recovery and update fixes |
 
 | replication | topic |
 | --- | --- |
@@ -42,6 +44,11 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [shard-storage](shard-storage.md) | The design of a shard with attribute updates and access paths |
 | [ordered-copies](ordered-copies.md) | Copies of packed rows that stay exact under 115,000 updates a second |
 | [mapped-postings](mapped-postings.md) | A postings format that is searched from its files |
+| [update-tables](update-tables.md) | How a replica stores attribute updates; the cost of a write; staggered flushes |
+| [segment-states](segment-states.md) | How searches and caches read attribute updates |
+| [access-paths](access-paths.md) | Which packed rows and copies are built, within one budget |
+| [text-executor](text-executor.md) | Text searches on mapped postings |
+| [merge-policy](merge-policy.md) | Few, large segments, and what they cost |
 | [shard-apply](shard-apply.md) | A reader at each tick, and commits from readers |
 | [memory-segment](memory-segment.md) | Searching recent documents from memory |
 | [write-cost](write-cost.md) | The CPU time of a write on a replica |
