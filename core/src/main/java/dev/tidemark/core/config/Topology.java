@@ -50,6 +50,13 @@ public record Topology(
         return new Topology(homeRegion, nodes, states, votingSets, logMembership, lostNodes);
     }
 
+    public Topology withNodeState(String node, NodeState state) {
+        Map<String, NodeState> states = new TreeMap<>(nodeStates);
+        states.put(node, state);
+        states.remove(node, NodeState.ACTIVE);
+        return withNodeStates(states);
+    }
+
     public Topology withVotingSets(Map<String, VotingSet> sets) {
         return new Topology(homeRegion, nodes, nodeStates, sets, logMembership, lostNodes);
     }
@@ -218,9 +225,7 @@ public record Topology(
 
     /** Describes why the active {@code node} may not be drained before another is added. */
     public Optional<String> findDrainRefusal(String node) {
-        Map<String, NodeState> states = new TreeMap<>(nodeStates);
-        states.put(node, NodeState.DRAINING);
-        Topology next = withNodeStates(states);
+        Topology next = withNodeState(node, NodeState.DRAINING);
         return next.findUnmetRoleMinimum()
                 .or(() -> Optional.of("the log would no longer survive the loss of a region")
                         .filter(_ -> survivesRegionLoss() && !next.survivesRegionLoss()));

@@ -7,7 +7,9 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.settings.HomeSettings;
@@ -22,6 +24,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.lucene.util.IOUtils;
 
@@ -94,13 +98,26 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
                                 ? history.appendEpoch(epochId, seqNo)
                                 : history)
                 .withTopology(
-                        replacesTopology ? config.topology() : saved.catalog().topology());
+                        replacesTopology
+                                ? createTopology(saved.catalog().topology())
+                                : saved.catalog().topology());
         if (replacesTopology) {
             catalog = new CatalogEditor(catalog, seqNo, config.settings().get(HomeSettings.REPLICAS_BY_REGION))
                     .replaceGenerations(0);
         }
         Tick tick = new Tick(seqNo + 1, saved.tick().number() + 1, seqNo);
         return new AppliedState(RestoredGroup.POSITION, tick.seqNo(), tick, catalog);
+    }
+
+    /** Returns the configured nodes, with each voting set of {@code saved} whose relays they include. A surviving relay ignores an older set. */
+    private Topology createTopology(Topology saved) {
+        Map<String, VotingSet> votingSets = new TreeMap<>(saved.votingSets());
+        votingSets
+                .entrySet()
+                .removeIf(entry -> !config.topology()
+                        .listNodes(entry.getKey(), Role.RELAY)
+                        .containsAll(entry.getValue().listRelays()));
+        return config.topology().withVotingSets(votingSets);
     }
 
     private static void checkNode(NodeSpec node, Topology topology) {

@@ -88,14 +88,24 @@ public final class MembershipEditor {
         return result;
     }
 
+    /** If the log would have too few members without {@code node}, a spare log node of its region becomes one. */
     public Catalog drainNode(String node) {
         if (getState(node) != NodeState.ACTIVE) {
             return catalog;
         }
-        topology.findDrainRefusal(node).ifPresent(refusal -> {
+        Topology next = Stream.concat(
+                        Stream.of(topology),
+                        topology.logMembership().spareNodes().stream()
+                                .filter(spare -> topology.areInSameRegion(spare, node) && !topology.isLost(spare))
+                                .map(spare -> topology.withLogMembership(
+                                        topology.logMembership().removeSpareNodes(spare::equals))))
+                .filter(candidate -> candidate.findDrainRefusal(node).isEmpty())
+                .findFirst()
+                .orElse(topology);
+        next.findDrainRefusal(node).ifPresent(refusal -> {
             throw ApiException.illegalArgument("cannot drain node [" + node + "] before another is added: " + refusal);
         });
-        return setState(node, NodeState.DRAINING);
+        return createCatalog(next.withNodeState(node, NodeState.DRAINING), catalog.indexes());
     }
 
     public Catalog cancelDrain(String node) {
@@ -183,10 +193,7 @@ public final class MembershipEditor {
     }
 
     Catalog setState(String node, NodeState state) {
-        Map<String, NodeState> states = new TreeMap<>(topology.nodeStates());
-        states.put(node, state);
-        states.remove(node, NodeState.ACTIVE);
-        return createCatalog(topology.withNodeStates(states), catalog.indexes());
+        return createCatalog(topology.withNodeState(node, state), catalog.indexes());
     }
 
     Catalog mapGenerations(BiFunction<IndexMetadata, Generation, Generation> change) {

@@ -13,6 +13,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
@@ -32,6 +33,7 @@ import dev.tidemark.protocol.home.CheckpointProtocol.ReadLogCheckpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -45,6 +47,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
+    private Topology savedTopology = TestTopology.TOPOLOGY;
+
     @TempDir
     Path directory;
 
@@ -85,8 +89,7 @@ class BackupTest {
 
     private void writeCheckpoint(long seqNo) throws IOException {
         checkpoint = directory.resolve("checkpoint-" + seqNo);
-        Catalog empty =
-                Catalog.create(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
+        Catalog empty = Catalog.create(1, History.EMPTY.appendEpoch(5, 1), savedTopology, List.of(), Settings.DEFAULTS);
         Catalog catalog = new CatalogEditor(empty, 3, Map.of())
                 .createIndex("items", Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS));
         Tick tick = new Tick(seqNo, 3, 3);
@@ -187,6 +190,22 @@ class BackupTest {
             assertThat(catalog.getIndex("items").getActiveGeneration("ap").listReplicaNodes("ap", 0))
                     .containsExactly("ap-1");
         }
+    }
+
+    @Test
+    void keepsTheVotingSetOfARegionWhoseRelaysTheNewTopologyHas() throws IOException {
+        List<NodeSpec> nodes = new ArrayList<>(TestTopology.TOPOLOGY.nodes());
+        nodes.add(new NodeSpec("eu-4", "eu", List.of(Role.RELAY), "127.0.0.1", 0, 0, 0, Map.of()));
+        Topology configured = new Topology("us", nodes);
+        VotingSet votingSet = VotingSet.createInitial(5, List.of("eu-4", "eu-2", "eu-3"));
+        savedTopology = configured.withVotingSet("eu", votingSet);
+        writeCheckpoint(10);
+        Backup backup = Backup.createBackup(new DirectoryReader(), target);
+
+        assertThat(readCatalog(restoreNode(backup, configured, true)).topology().getVotingSet("eu"))
+                .isEqualTo(votingSet);
+        assertThat(readCatalog(restoreNode(backup, TestTopology.TOPOLOGY, true)).topology())
+                .isEqualTo(TestTopology.TOPOLOGY);
     }
 
     @ParameterizedTest

@@ -12,6 +12,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
@@ -297,6 +298,17 @@ class MembershipTest extends PlacementFixture {
 
         assertThat(reconcileOnce()).isTrue();
         assertThat(catalog.topology().listVotingRelays("eu")).containsExactly("eu-5", "eu-2", "eu-3");
+    }
+
+    @Test
+    void admitsASpareLogNodeThatADrainNeeds() {
+        addNode("us-4", "us", Role.values());
+        catalog =
+                catalog.withTopology(catalog.topology().withLogMembership(LogMembership.DEFAULT.addSpareNode("us-4")));
+
+        change(editor -> editor.drainNode("us-1"));
+
+        assertThat(catalog.topology().listActiveNodes("us", Role.LOG)).containsExactly("us-2", "us-3", "us-4");
     }
 
     @Test
