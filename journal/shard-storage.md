@@ -172,24 +172,7 @@ final class AccessProfile { void addCredit(long indexId, PathKey path, long save
 
 ## 6. The planner
 
-The batch executor stays, with its rule that doc ids ascend. A segment is searched as **runs**: disjoint, ascending lists of candidates, for each of which matchers, scorers and collectors are opened again, as
-`searchRange` does today.
-
-1. `BooleanPlan` fuses its required and prohibited clauses on packed fields into one `RowFilter`, through `Plan.findRowCondition`. Ranges, equality and sets of up to 64 codes are tested
-   with vectors; larger sets and circles on the survivors. The other clauses are the *residual*. `DocIdList.findIndexes` makes a term's test cheap for sparse candidates.
-2. Per segment, the cheapest source leads. Sizes are exact, and selectivities are multiplied.
-
-   | source | cost, in ns | runs |
-   | --- | --- | --- |
-   | Postings | 1 per posting, and 15 per row read | One |
-   | The table, within the index sort's interval | 1 per row, and 7 per survivor and residual term | One |
-   | A grouped copy | The same, and 15 per survivor for each column that it lacks | One per key, up to 16 keys; otherwise, and for cells, sorted batches of 2,048 survivors |
-   | An ordered copy, for a range | The same, per slot | Sorted batches of 2,048 survivors |
-3. Counting and ranking are planned apart. Once the count is complete and there is no aggregation, the observed match ratio `p` prices an ordered copy of the first sort key at `(from + size) / p` rows.
-   If that is cheaper, it ranks the doc ids not yet read, block by block, until a block's bound is worse than the threshold. Equal values need the next sort keys, so all their blocks are read, unless ties break by doc id.
-   Missing values are read as `missing` says. After twice its estimate the scan is discarded for the first source, since filters can correlate with the order.
-4. A copy's survivors leave their words in the `Workspace`'s `RowBatch`, from which `Column` serves sorts, functions and facets.
-5. By score, a text query ranks its lists by descending maximum score, one run each, which puts the short field first. A run skips the documents of earlier lists, and is bounded by the later ones; see [mapped-postings.md](mapped-postings.md). `FunctionPlan` takes its bounds per window.
+The batch executor stays, with its rule that doc ids ascend. [planner.md](planner.md) describes how it chooses among postings, the table and its copies.
 
 **Live document frequencies** are cached per term and segment, with a `StateKey`. On `Changed`, `findIndexes` probes the deleted doc ids; on `Unknown`, or if the list is shorter, it is counted.
 That took about 100 µs per scored search at 20 million, instead of 440, on a sample that repeats. Counters per term take 1 µs, and half the cores in all, but analyze each deleted source again, which adds 11 µs

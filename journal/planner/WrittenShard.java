@@ -129,7 +129,7 @@ final class WrittenShard {
         LuceneSnapshot released = searchedSnapshot;
         searchedSnapshot = newestSnapshot;
         newestSnapshot = (LuceneSnapshot) writer.openSnapshot();
-        released.releaseReference(CLOSER);
+        released.close();
     }
 
     Put createPut(long id, int revision) {

@@ -17,7 +17,7 @@ start_run() {
 
 for version in "${!libraries[@]}"; do
   if [[ $1 == load ]]; then
-    start_run "$version" large large load "${large_options[@]}"
+    start_run "$version" large large load "${large_options[@]}" -Xmx36g
     start_run "$version" small small load
   else
     start_run "$version" mix large marketplace/mix "${large_options[@]}" -DwarmUpSeconds=55 -DrequestCount=12000 -DthreadCount=4

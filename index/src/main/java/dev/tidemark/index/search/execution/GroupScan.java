@@ -3,7 +3,6 @@ package dev.tidemark.index.search.execution;
 import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.rows.RowTable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Leads through slices of a grouped copy, in each of which the doc ids ascend. */
@@ -101,13 +100,13 @@ final class GroupScan implements Lead {
             int matchCount = filter.scanSlots(start, group.advanceTo(to) - start, slots);
             filter.readDocIds(slots, matchCount, docIds);
             for (int i = 0; i < matchCount && groups.size() > 1; i++) {
-                entries[count + i] = SortedSlices.encodeEntry(docIds[i], slots[i]);
+                entries[count + i] = SlotEntries.encodeEntry(docIds[i], slots[i]);
             }
             count += matchCount;
         }
         if (groups.size() > 1) {
-            Arrays.sort(entries, 0, count);
-            SortedSlices.decodeEntries(entries, 0, count, docIds, slots);
+            SlotEntries.sortEntries(workspace, entries, count, from, to);
+            SlotEntries.decodeEntries(entries, 0, count, docIds, slots);
         }
         workspace.rowBatch.addDocuments(rows, copy, docIds, slots, count);
         workspace.longs.releaseElement();

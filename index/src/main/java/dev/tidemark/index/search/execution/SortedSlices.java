@@ -9,7 +9,7 @@ final class SortedSlices implements Lead {
     private final RowTable.Version rows;
     private final RowSource.Copy copy;
 
-    /** Results of {@link #encodeEntry}, ascending. */
+    /** Results of {@link SlotEntries#encodeEntry}, ascending. */
     private long[] entries = new long[0];
 
     private int entryCount;
@@ -31,30 +31,19 @@ final class SortedSlices implements Lead {
         }
         workspace.ints.releaseElement();
         workspace.ints.releaseElement();
-        Arrays.sort(entries, 0, entryCount);
+        SlotEntries.sortEntries(workspace, entries, entryCount, range.start(), range.end());
     }
 
     private void addEntries(int[] docIds, int[] slots, int count, DocRange range) {
         if (entryCount + count > entries.length) {
             int length = Math.max(entryCount + count, 2 * entries.length);
-            workspace.reserveTransientBytes((long) length * Long.BYTES);
+            // Sorting takes a second array.
+            workspace.reserveTransientBytes(2L * length * Long.BYTES);
             entries = Arrays.copyOf(entries, length);
         }
         for (int i = 0; i < count; i++) {
-            entries[entryCount] = encodeEntry(docIds[i], slots[i]);
+            entries[entryCount] = SlotEntries.encodeEntry(docIds[i], slots[i]);
             entryCount += ~((docIds[i] - range.start()) | (range.end() - 1 - docIds[i])) >>> (Integer.SIZE - 1);
-        }
-    }
-
-    /** Returns a number that sorts by {@code docId}. */
-    static long encodeEntry(int docId, int slot) {
-        return ((long) docId << Integer.SIZE) | slot;
-    }
-
-    static void decodeEntries(long[] entries, int start, int count, int[] docIds, int[] slots) {
-        for (int i = 0; i < count; i++) {
-            docIds[i] = (int) (entries[start + i] >>> Integer.SIZE);
-            slots[i] = (int) entries[start + i];
         }
     }
 
@@ -69,14 +58,14 @@ final class SortedSlices implements Lead {
         int start = countEntriesBefore(from);
         int count = countEntriesBefore(to) - start;
         int[] slots = workspace.ints.acquireElement();
-        decodeEntries(entries, start, count, docIds, slots);
+        SlotEntries.decodeEntries(entries, start, count, docIds, slots);
         workspace.rowBatch.addDocuments(rows, copy, docIds, slots, count);
         workspace.ints.releaseElement();
         return count;
     }
 
     private int countEntriesBefore(int docId) {
-        int index = Arrays.binarySearch(entries, 0, entryCount, encodeEntry(docId, 0));
+        int index = Arrays.binarySearch(entries, 0, entryCount, SlotEntries.encodeEntry(docId, 0));
         return index < 0 ? ~index : index;
     }
 }
