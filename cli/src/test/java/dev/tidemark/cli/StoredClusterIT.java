@@ -172,10 +172,11 @@ class StoredClusterIT {
         assertThat(updated.required("_version").asLong()).isEqualTo(stored.version() + 1);
         assertThat(updated.required("_source").toString())
                 .isEqualTo(stored.source().replace("false", "true"));
-cluster.execute(HOME, "POST", "/" + INDEX + "/_update/12?refresh=true", "{\"doc\": {\"price\": 31000}}");
-JsonNode repriced = cluster.execute(HOME, "POST", "/" + INDEX + "/_search", "{\"query\": {\"term\": {\"price\": 31000}}}");
-assertThat(repriced.requiredAt("/hits/hits").findValuesAsString("_id")).containsExactly("12");
-assertThat(repriced.requiredAt("/hits/hits/0/_source/price").asInt()).isEqualTo(31_000);
+        cluster.execute(HOME, "POST", "/" + INDEX + "/_update/12?refresh=true", "{\"doc\": {\"price\": 31000}}");
+        JsonNode repriced =
+                cluster.execute(HOME, "POST", "/" + INDEX + "/_search", "{\"query\": {\"term\": {\"price\": 31000}}}");
+        assertThat(repriced.requiredAt("/hits/hits").findValuesAsString("_id")).containsExactly("12");
+        assertThat(repriced.requiredAt("/hits/hits/0/_source/price").asInt()).isEqualTo(31_000);
     }
 
     private static void checkExternalVersion(TestCluster cluster, String index) throws IOException {
