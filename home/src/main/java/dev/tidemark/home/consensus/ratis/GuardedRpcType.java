@@ -74,6 +74,9 @@ public final class GuardedRpcType implements RpcType {
 
             @Override
             public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+                RatisConfiguration.configureAppender(
+                        server.getRaftServer().getProperties(),
+                        hooks.timeouts().getRoundTrip(RaftPeers.getNode(follower.getId())));
                 AppendWindow window = new AppendWindow(hooks.timeouts());
                 LeaderState observedState = createProxy(LeaderState.class, new ReplyHandler(state, window));
                 return new FollowerAppender(server, observedState, follower, window, hooks.appenderObserver());

@@ -8,6 +8,7 @@ import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.consensus.TermAppends;
 import dev.tidemark.transport.tls.NodeCertificate;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -65,14 +66,20 @@ final class RatisConfiguration {
         GrpcConfigKeys.Server.setPort(properties, port);
 
         GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf(4 * MEBIBYTE));
-        // FollowerAppender's requests are small. With the default of 8, a copy of a backlog waits for each of the
-        // follower's syncs.
-        GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 32);
+
         // Checkpoints travel on the bulk lane, so Ratis only notifies the follower.
         Log.Appender.setInstallSnapshotEnabled(properties, false);
         Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
         // The default backoff reaches 5 s, which a restarted follower would wait.
         Log.Appender.setRetryPolicy(properties, "1ms,10,100ms," + (Integer.MAX_VALUE - 10));
+    }
+
+    /**
+     * Sets the window of the next appender. Its requests are small: with the default of 8, a copy of a backlog waits for each of the
+     * follower's syncs. A log takes up to one entry per millisecond, and each is outstanding for the follower's {@code roundTrip}.
+     */
+    static void configureAppender(RaftProperties properties, Duration roundTrip) {
+        GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 32 + Math.toIntExact(roundTrip.toMillis()));
     }
 
     /**
