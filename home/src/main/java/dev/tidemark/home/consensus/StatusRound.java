@@ -21,18 +21,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The answers to one status request to each log node. Every answer was computed after the round began. */
-public record StatusRound(
-        List<MemberStatus> answers,
-        Map<String, Outages> outagesByNode,
-        Set<String> blockedNodes,
-        Set<String> recoveredNodes) {
+public record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNode, Set<String> blockedNodes) {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** For a node of another region that answers heartbeats. */
     private static final Duration WAN_TIMEOUT = Duration.ofSeconds(2);
 
     public StatusRound(List<MemberStatus> answers) {
-        this(answers, Map.of(), Set.of(), Set.of());
+        this(answers, Map.of(), Set.of());
     }
 
     /** Completes when each of {@code nodes} has answered, failed or timed out. Stores the incarnation numbers of each answer. */
@@ -98,22 +94,17 @@ public record StatusRound(
     private static StatusRound collectResponses(List<MemberStatusResponse> responses) {
         Map<String, Outages> outagesByNode = new HashMap<>();
         Set<String> blockedNodes = new HashSet<>();
-        Set<String> recoveredNodes = new HashSet<>();
+
         for (MemberStatusResponse response : responses) {
             String node = response.status().identity().id().node();
             if (response.stateBlocked()) {
                 blockedNodes.add(node);
             }
-            if (response.delays() != null) {
-                recoveredNodes.add(node);
-            }
+
             outagesByNode.put(node, response.outages());
         }
         return new StatusRound(
-                responses.stream().map(MemberStatusResponse::status).toList(),
-                outagesByNode,
-                blockedNodes,
-                recoveredNodes);
+                responses.stream().map(MemberStatusResponse::status).toList(), outagesByNode, blockedNodes);
     }
 
     public Optional<MemberStatus> findAnswer(String node) {

@@ -41,7 +41,7 @@ class LeaderConnectivityTest {
                         GROUP.founders()))
                 .toList();
         StatusRound round = new StatusRound(
-                answers, Map.of("log0", leader, "log1", firstFollower, "log2", secondFollower), Set.of(), Set.of());
+                answers, Map.of("log0", leader, "log1", firstFollower, "log2", secondFollower), Set.of());
         LeaderConnectivity connectivity = new LeaderConnectivity(0);
         assertThat(connectivity.pollSuccessors("log0", round, 0)).isEmpty();
         assertThat(connectivity.pollSuccessors("log0", round, 1)).isEmpty();

@@ -4,6 +4,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.home.consensus.CheckpointDownload;
 import dev.tidemark.home.consensus.CheckpointReader;
 import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.consensus.MemberStatus;
 import dev.tidemark.home.consensus.PeerCheckpointReader;
 import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.home.consensus.StateMachineDriver;
@@ -63,7 +64,7 @@ final class CheckpointReceiver {
     void receiveCheckpoint(
             UUID groupId, String leaderNode, long purgedIndex, Path directory, BooleanSupplier isCancelled)
             throws IOException {
-        String sourceNode = selectSource(leaderNode);
+        String sourceNode = selectSource(leaderNode, purgedIndex);
         Address source = new Address(sourceNode, Role.LOG);
         LogSpool spool = null;
         try {
@@ -150,20 +151,23 @@ final class CheckpointReceiver {
         }
     }
 
-    /** Returns the recovered log nodes of the regions that are nearer than the leader's, nearest first. */
-    private Stream<String> streamNearerNodes(String leaderNode) {
+    /** Returns the followers that have passed {@code purgedIndex}, in regions that are no farther than the leader's, nearest first. */
+    private Stream<String> streamNearerNodes(String leaderNode, long purgedIndex) {
         if (context.isInRegion(leaderNode)) {
             return Stream.empty();
         }
-        return StatusRound.pollWithoutIncarnations(context).join().recoveredNodes().stream()
+        return StatusRound.pollWithoutIncarnations(context).join().answers().stream()
+                .filter(answer -> answer.activity() == MemberStatus.Activity.FOLLOWING
+                        && answer.lastPosition().index() > purgedIndex)
+                .map(answer -> answer.identity().id().node())
                 .filter(node -> !context.getTopology().areInSameRegion(node, leaderNode)
                         && timeouts.getRoundTrip(node).compareTo(timeouts.getRoundTrip(leaderNode)) <= 0)
                 .sorted(Comparator.comparing(timeouts::getRoundTrip));
     }
 
-    private String selectSource(String leaderNode) {
+    private String selectSource(String leaderNode, long purgedIndex) {
         return Stream.concat(
-                        Stream.concat(streamNearerNodes(leaderNode), Stream.of(leaderNode)),
+                        Stream.concat(streamNearerNodes(leaderNode, purgedIndex), Stream.of(leaderNode)),
                         context.getTopology().listLogNodes().stream().filter(context.endpoint()::isResponsive))
                 .filter(node -> !node.equals(context.node().name()) && !triedSources.contains(node))
                 .findFirst()
