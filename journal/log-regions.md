@@ -35,6 +35,7 @@ The runs were not alternated, and the builds differ in the append window. Nothin
 | Home returns empty, copies checkpoints and leads again | 0.94 | 1.36 | 1.50 outside home |
 | `move-home` with three regions, and back | 1.26, 0.64 | 1.72, 1.05 | 1.85, 1.36 |
 | `move-home` of a home-only log, and back; twelve nodes; before the fix of [457](bugs/457-return-home-aborts-an-admission.md) | 2.60, 0.96 | 3.87, 2.00 | **3.92, 3.21** |
+| The first of these moves after that fix, at 500 writes/s on 5,000 listings; it took 23 s | 1.22 | 1.92 | **2.07** |
 
 No request failed in these runs, and the final comparison of every listing found no difference.
 
