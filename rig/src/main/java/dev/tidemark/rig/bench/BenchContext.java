@@ -16,11 +16,11 @@ record BenchContext(
         ListingGenerator listings,
         Consumer<String> log) {
     ListingIndex getIndex() {
-        return new ListingIndex(options.indexName);
+        return new ListingIndex(options.indexName, options.hasViews());
     }
 
     ListingIndex getBatchIndex() {
-        return new ListingIndex(options.indexName + "-batch");
+        return new ListingIndex(options.indexName + "-batch", options.hasViews());
     }
 
     RestTarget openRegion(String region) {

@@ -95,6 +95,14 @@ public final class BenchOptions {
     int writeRate = 2_000;
 
     @Option(
+            names = "--increment-rate",
+            paramLabel = "N",
+            description =
+                    "Increments of the field views per second, in all. Even 0 adds that field, and searches that use it.")
+    @Nullable
+    Integer incrementRate;
+
+    @Option(
             names = "--search-rate",
             paramLabel = "N",
             description = "Searches per second, in all. Default: ${DEFAULT-VALUE}.")
@@ -264,6 +272,10 @@ public final class BenchOptions {
     void validateOptions() {
         checkOption(listingCount >= 100, "--listings must be at least 100, got " + listingCount);
         checkOption(writeRate >= 0 && searchRate >= 0, "--write-rate and --search-rate must not be negative");
+        checkOption(getIncrementRate() >= 0, "--increment-rate must not be negative, got " + incrementRate);
+        checkOption(
+                getIncrementRate() * warmUp.plus(duration).toSeconds() < 2_000_000_000,
+                "--increment-rate times --warm-up plus --duration must be below 2 billion");
         checkOption(
                 warmUp.toNanosPart() == 0 && duration.toNanosPart() == 0,
                 "--warm-up and --duration must be whole seconds");
@@ -309,6 +321,14 @@ public final class BenchOptions {
         }
     }
 
+    boolean hasViews() {
+        return incrementRate != null;
+    }
+
+    int getIncrementRate() {
+        return incrementRate == null ? 0 : incrementRate;
+    }
+
     boolean hasRole(ProcessRole role) {
         return roles.isEmpty() || roles.contains(role);
     }
@@ -320,6 +340,7 @@ public final class BenchOptions {
         flags.put("listings", String.valueOf(listingCount));
         flags.put("seed", String.valueOf(seed));
         flags.put("write-rate", String.valueOf(writeRate));
+        flags.put("increment-rate", String.valueOf(incrementRate));
         flags.put("search-rate", String.valueOf(searchRate));
         flags.put("workload", workload.name().toLowerCase(Locale.ROOT));
         flags.put("search-regions", searchRegions.toString());

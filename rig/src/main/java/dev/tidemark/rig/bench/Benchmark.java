@@ -58,7 +58,7 @@ public final class Benchmark {
         try (RestClient client = new RestClient(threadCount, options.loadCredentials());
                 ProcessGroup group = ProcessGroup.joinGroup(options)) {
             Assignment assignment = Assignment.negotiateAssignment(options, targets, group);
-            ListingGenerator listings = new ListingGenerator(options.seed, options.listingCount);
+            ListingGenerator listings = new ListingGenerator(options.seed, options.listingCount, options.hasViews());
             return new Benchmark(new BenchContext(options, targets, group, assignment, client, listings, log))
                     .runPhases();
         }
@@ -222,7 +222,8 @@ public final class Benchmark {
         BenchOptions.checkOption(
                 sampleChecks.getViolationCount() == 0,
                 "index [" + options.indexName
-                        + "] is not in the state that --seed, --listings and --state describe; after a run that wrote, --skip-load needs that run's --state file");
+                        + "] is not in the state that --seed, --listings and --state describe; after a run that wrote, --skip-load needs that run's --state file"
+                        + "; --increment-rate must be given both to the load and to each run, or to none");
         return state;
     }
 
@@ -233,7 +234,7 @@ public final class Benchmark {
     }
 
     private WriteEncoder createEncoder(Partition partition) {
-        return new WriteEncoder(context.listings(), context.getIndex(), partition);
+        return new WriteEncoder(context.listings(), context.getIndex(), partition, options.hasViews());
     }
 
     /** Each region is compared by the process that probes it, so that no listing crosses the WAN. */

@@ -21,6 +21,10 @@ record Hit(
         return new Hit(id, null, null, null, null);
     }
 
+    Hit withoutVersion() {
+        return new Hit(id, null, score, source, error);
+    }
+
     /** Returns a reader that rejects a field that no listing has. */
     static ObjectReader createReader(Class<?> responseType) {
         return Json.MAPPER.readerFor(responseType).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -29,7 +33,8 @@ record Hit(
     static String describeListing(@Nullable Listing source, @Nullable Integer version) {
         return source == null
                 ? "absent"
-                : "version " + version + ", price " + source.price() + ", title [" + source.title() + "], source hash "
-                        + source.hashCode();
+                : "version " + version + ", price " + source.price()
+                        + (source.views() == null ? "" : ", views " + source.views()) + ", title [" + source.title()
+                        + "], source hash " + source.hashCode();
     }
 }

@@ -5,9 +5,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Every listing of one partition before or after a run, by slot, in 12 bytes each. */
+/**
+ * Every listing of one partition before or after a run, by slot, in 16 bytes each.
+ *
+ * @param viewCounts null if all are 0 and no run has copied the state
+ */
 record PartitionState(
         long seed,
         long loadedCount,
@@ -15,12 +21,14 @@ record PartitionState(
         int nextRevision,
         int[] contentRevisions,
         int[] priceRevisions,
-        int[] versions) {
+        int[] versions,
+        int @Nullable [] viewCounts) {
     static PartitionState createLoaded(long seed, long loadedCount, Partition partition) {
         int slotCount = partition.getSlotCount(loadedCount);
         int[] versions = new int[slotCount];
         Arrays.fill(versions, 1);
-        return new PartitionState(seed, loadedCount, partition, 1, new int[slotCount], new int[slotCount], versions);
+        return new PartitionState(
+                seed, loadedCount, partition, 1, new int[slotCount], new int[slotCount], versions, null);
     }
 
     static PartitionState readFile(Path file, long seed, long loadedCount, Partition partition) throws IOException {
@@ -46,7 +54,8 @@ record PartitionState(
                 newNextRevision,
                 Arrays.copyOf(contentRevisions, slotCount),
                 Arrays.copyOf(priceRevisions, slotCount),
-                Arrays.copyOf(versions, slotCount));
+                Arrays.copyOf(versions, slotCount),
+                viewCounts == null ? new int[slotCount] : Arrays.copyOf(viewCounts, slotCount));
     }
 
     int getSlotCount() {
@@ -59,13 +68,19 @@ record PartitionState(
 
     ListingState getListing(int slot) {
         return slot < versions.length
-                ? new ListingState(contentRevisions[slot], priceRevisions[slot], versions[slot])
+                ? new ListingState(
+                        contentRevisions[slot],
+                        priceRevisions[slot],
+                        versions[slot],
+                        viewCounts == null ? 0 : viewCounts[slot])
                 : ListingState.ABSENT;
     }
 
+    /** Only for a result of {@link #copyResized}. */
     void setListing(int slot, ListingState state) {
         contentRevisions[slot] = state.contentRevision();
         priceRevisions[slot] = state.priceRevision();
         versions[slot] = state.version();
+        Objects.requireNonNull(viewCounts)[slot] = state.viewCount();
     }
 }

@@ -37,6 +37,7 @@ final class Report {
                 .put("shards", options.shardCount)
                 .put("replicas", options.replicaCount)
                 .put("write_rate", options.writeRate)
+                .put("increment_rate", options.incrementRate)
                 .put("search_rate", options.searchRate)
                 .put("warm_up_s", options.warmUp.toSeconds())
                 .put("duration_s", options.duration.toSeconds())
@@ -67,6 +68,8 @@ final class Report {
             }
         }
         addRow("/writes", "write acknowledgement", writes, measured);
+        Histogram increments = measurements.sumSeries(Series.INCREMENT, measured);
+        addRow("/increments", "increment acknowledgement", increments, measured);
         if (options.batchWriterCount > 0) {
             addRow(
                     "/batch_writes",
@@ -103,7 +106,7 @@ final class Report {
                     measurements.sumPrefix(Series.SEARCH + region + "/", measured),
                     measured);
         }
-        for (String kind : List.of("write", "search", "probe")) {
+        for (String kind : List.of("write", "increment", "search", "probe")) {
             addRow(
                     "/generator_delay/" + kind,
                     "generator delay " + kind,
@@ -112,8 +115,9 @@ final class Report {
         }
         addPhases(measurements);
         addFailures(measurements);
-        addCpu(measurements, writes.getTotalCount(), searches.getTotalCount());
-        addWanBytes(measurements, writes.getTotalCount());
+        long writeCount = writes.getTotalCount() + increments.getTotalCount();
+        addCpu(measurements, writeCount, searches.getTotalCount());
+        addWanBytes(measurements, writeCount);
     }
 
     /** "worst" has the highest value of any region in each column. */

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -86,12 +87,11 @@ final class ResponseChecker implements AutoCloseable {
             return;
         }
         // Every write that the response reflects was added to the history before it was sent, and so before now.
-        int writeCount = writeLoad == null ? 0 : writeLoad.getHistory().getWriteCount();
+        BooleanSupplier writesCompleted =
+                writeLoad == null ? () -> true : writeLoad.getHistory().createCompletionCondition();
         pendingChecks.trackRequest(CompletableFuture.runAsync(
                 () -> {
-                    while (writeLoad != null
-                            && !writeLoad.getHistory().isCompletedThrough(writeCount)
-                            && !executor.isShutdown()) {
+                    while (!writesCompleted.getAsBoolean() && !executor.isShutdown()) {
                         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
                     }
                     parseAndCheck(read, check);
@@ -123,7 +123,9 @@ final class ResponseChecker implements AutoCloseable {
                 writeLoad.getHistory().getExpectation(writeLoad.getPartition().toSlot(hit.id()), read.watermark());
         checks.recordCheck(
                 check,
-                expectation.findState(listings, hit).isPresent(),
+                expectation
+                        .findState(listings, listings.hasViews() ? hit.withoutVersion() : hit)
+                        .isPresent(),
                 () -> describeRead(read) + expectation.describeMismatch(listings, hit));
     }
 

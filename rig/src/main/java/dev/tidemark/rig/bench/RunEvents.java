@@ -89,7 +89,8 @@ final class RunEvents {
 
     private ObjectNode createRebuildBody() throws IOException {
         int shardCount = Objects.requireNonNullElse(options.rebuildShardCount, options.shardCount + 1);
-        ObjectNode body = ListingIndex.createRebuildBody(shardCount, options.replicaCount, options.rebuildSource);
+        ObjectNode body = new ListingIndex(options.indexName, options.hasViews())
+                .createRebuildBody(shardCount, options.replicaCount, options.rebuildSource);
         if (options.rebuildMappingsFile != null) {
             try {
                 body.set("mappings", Json.MAPPER.readTree(Files.readAllBytes(options.rebuildMappingsFile)));

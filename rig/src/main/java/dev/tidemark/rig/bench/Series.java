@@ -5,6 +5,9 @@ final class Series {
     /** Acknowledgement latency, once per saved write. */
     static final String WRITE = "write";
 
+    /** Acknowledgement latency, once per saved increment. */
+    static final String INCREMENT = "increment";
+
     /** Writes that changed nothing: a no-op, or the loser of a race with a create or a delete. */
     static final String UNCHANGED_WRITE = "unchanged-write";
 

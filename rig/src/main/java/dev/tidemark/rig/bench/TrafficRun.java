@@ -129,6 +129,8 @@ final class TrafficRun {
         WriteLoad writes = writeLoad;
         if (writes != null) {
             tasks.add(_ -> writes.run(context.openHome(), recorder));
+            writes.findIncrements()
+                    .ifPresent(increments -> tasks.add(_ -> increments.runIncrements(context.openHome(), recorder)));
         }
         tasks.add(_ -> new ResourceSampler(recorder).runCpuSampling(options));
         if (options.processIndex == 0 && !options.openSearch && !options.skipProbes) {

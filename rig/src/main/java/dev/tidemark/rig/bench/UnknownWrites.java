@@ -28,17 +28,15 @@ final class UnknownWrites {
     }
 
     boolean isEmpty() {
-        return history.getSlotsWithUnknownWrites().isEmpty();
+        return listSlots().length == 0;
     }
 
     int[] listSlots() {
-        return history.getSlotsWithUnknownWrites().stream()
-                .mapToInt(Integer::intValue)
-                .toArray();
+        return history.listSlotsWithUnknownWrites();
     }
 
     Expectation getExpectation(int slot) {
-        return history.getExpectation(slot, Long.MAX_VALUE);
+        return history.getFinalExpectation(slot);
     }
 
     /** Returns how long no listing must change before the remaining writes count as not executed. */
@@ -48,7 +46,7 @@ final class UnknownWrites {
 
     /**
      * Records {@code found}, which {@link #getExpectation} allows, unless it cannot follow the previous observation: a
-     * change must raise the version or be a delete that was sent, and a deleted listing stays deleted.
+     * change must raise the version or the view count, or be a delete that was sent, and a deleted listing stays deleted.
      */
     boolean tryAdvanceListing(int slot, ListingState found) {
         ListingState previous = state.getListing(slot);
@@ -56,7 +54,7 @@ final class UnknownWrites {
         if (!firstObservation
                 && found.exists()
                 && !found.equals(previous)
-                && (found.version() <= previous.version() || deletedSlots.contains(slot))) {
+                && (!found.isNewerThan(previous) || deletedSlots.contains(slot))) {
             return false;
         }
         if (previous.exists()

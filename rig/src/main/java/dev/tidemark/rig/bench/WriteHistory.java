@@ -7,13 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Every write of a run with its outcome, in 36 bytes each, linked per listing from newest to oldest. From it follows
@@ -28,7 +29,12 @@ final class WriteHistory {
     private static final int NONE = -1;
     private static final Duration MAX_ACKNOWLEDGEMENT_DELAY = Duration.ofMinutes(1);
 
+    /** Covers a lag of 10 s at 100,000 increments per second, in 20 MB. */
+    private static final int INCREMENT_RING_CAPACITY = 1 << 20;
+
     private final PartitionState initialState;
+    private final boolean hasViews;
+    private final IncrementHistory increments;
     private final boolean deletesAreFinal;
     private final Write.Kind[] kinds;
     private final int[] slots;
@@ -50,7 +56,12 @@ final class WriteHistory {
     private int slotCount;
 
     /** OpenSearch lets an edit that a delete has overtaken create the document again: {@code deletesAreFinal} false. */
-    WriteHistory(PartitionState initialState, double writesPerSecond, Duration duration, boolean deletesAreFinal) {
+    WriteHistory(
+            PartitionState initialState,
+            double writesPerSecond,
+            Duration duration,
+            boolean deletesAreFinal,
+            boolean hasViews) {
         // The margin exceeds 10 standard deviations of the number of Poisson arrivals at any rate and duration.
         long capacity = (long) (writesPerSecond * duration.toSeconds() * 1.05) + 100_000;
         BenchOptions.checkOption(
@@ -66,6 +77,10 @@ final class WriteHistory {
         outcomes = new AtomicLongArray(kinds.length);
         slotCount = initialState.getSlotCount();
         newestIndexes = new AtomicIntegerArray(slotCount + kinds.length / 6);
+        this.hasViews = hasViews;
+        increments = hasViews
+                ? new IncrementHistory(newestIndexes.length(), INCREMENT_RING_CAPACITY)
+                : new IncrementHistory(0, 0);
         acknowledgedSeqNos = new AtomicLongArray(
                 Math.toIntExact(duration.plus(MAX_ACKNOWLEDGEMENT_DELAY).toMillis()));
     }
@@ -110,22 +125,34 @@ final class WriteHistory {
         if (write.kind() == Write.Kind.CREATE) {
             return newest != toIndex(write);
         }
-        if (kinds[newest] == Write.Kind.DELETE && newest != toIndex(write)) {
-            return true;
-        }
-        if (initialState.getListing(write.slot()).exists()) {
+        return (kinds[newest] == Write.Kind.DELETE && newest != toIndex(write))
+                || mayPrecedeCreate(write.slot(), scheduledTimes[toIndex(write)]);
+    }
+
+    /** Is {@link #isRejectionExplained} for an increment. */
+    boolean mayBeAbsent(int slot, long scheduledTime) {
+        int newest = getNewestIndex(slot);
+        return (newest != NONE && kinds[newest] == Write.Kind.DELETE) || mayPrecedeCreate(slot, scheduledTime);
+    }
+
+    /** OpenSearch answers 409 to one of two concurrent updates of a document. */
+    boolean isUpdateConflictExpected(WriteResult result) {
+        return result.status() == 409 && !deletesAreFinal;
+    }
+
+    private boolean mayPrecedeCreate(int slot, long scheduledTime) {
+        if (initialState.getListing(slot).exists()) {
             return false;
         }
-        int create = newest;
+        int create = getNewestIndex(slot);
         while (previousIndexes[create] != NONE) {
             create = previousIndexes[create];
         }
-        return getSavedSeqNo(create) < 0
-                || scheduledTimes[create] + maxLatencyNanos.get() >= scheduledTimes[toIndex(write)];
+        return getSavedSeqNo(create) < 0 || scheduledTimes[create] + maxLatencyNanos.get() >= scheduledTime;
     }
 
     /** Returns whether the first {@code count} writes all have an outcome. */
-    boolean isCompletedThrough(int count) {
+    private boolean isCompletedThrough(int count) {
         int length = completedPrefixLength.get();
         while (length < count && outcomes.get(length) != PENDING) {
             length++;
@@ -133,8 +160,48 @@ final class WriteHistory {
         return completedPrefixLength.accumulateAndGet(length, Math::max) >= count;
     }
 
-    /** Exact once every write that was sent before the response with this {@code watermark} has an outcome. */
+    /** Returns a condition that holds once every write and increment that has been added so far has an outcome. */
+    BooleanSupplier createCompletionCondition() {
+        int count = getWriteCount();
+        int bulkCount = increments.getBulkCount();
+        return () -> isCompletedThrough(count) && increments.isCompletedThrough(bulkCount);
+    }
+
+    /**
+     * Exact once every write that was sent before the response with this {@code watermark} has an outcome. If the listings have
+     * {@code views}, its version only tells whether the listing exists.
+     */
     Expectation getExpectation(int slot, long watermark) {
+        Expectation expectation = getExpectationWithoutViews(slot, watermark);
+        return hasViews
+                ? addViews(expectation, slot, watermark, expectation.saved().version())
+                : expectation;
+    }
+
+    /** Returns the expectation after all writes, with an exact version. With {@code views}, that visits each write of the listing. */
+    Expectation getFinalExpectation(int slot) {
+        Expectation expectation = getExpectationWithoutViews(slot, Long.MAX_VALUE);
+        if (!hasViews) {
+            return expectation;
+        }
+        int version = initialState.getListing(slot).version();
+        for (int index = getNewestIndex(slot); index != NONE; index = previousIndexes[index]) {
+            version += getSavedSeqNo(index) < 0 ? 0 : 1;
+        }
+        return addViews(expectation, slot, Long.MAX_VALUE, expectation.saved().exists() ? version : 0);
+    }
+
+    private Expectation addViews(Expectation expectation, int slot, long watermark, int version) {
+        IncrementHistory.Count count = increments.countIncrements(slot, watermark);
+        return new Expectation(
+                expectation
+                        .saved()
+                        .withCounts(version, initialState.getListing(slot).viewCount() + count.savedCount()),
+                expectation.unknownWrites(),
+                count.unknownCount());
+    }
+
+    private Expectation getExpectationWithoutViews(int slot, long watermark) {
         int last = NONE;
         int lastReplacement = NONE;
         for (int index = getNewestIndex(slot); index != NONE; index = previousIndexes[index]) {
@@ -180,8 +247,8 @@ final class WriteHistory {
     PartitionState createFinalState() {
         PartitionState state = initialState.copyResized(slotCount, toRevision(getWriteCount()));
         for (int slot = 0; slot < slotCount; slot++) {
-            if (getNewestIndex(slot) != NONE) {
-                state.setListing(slot, getExpectation(slot, Long.MAX_VALUE).saved());
+            if (hasViews || getNewestIndex(slot) != NONE) {
+                state.setListing(slot, getFinalExpectation(slot).saved());
             }
         }
         return state;
@@ -207,8 +274,16 @@ final class WriteHistory {
         return maxGapMillis;
     }
 
-    Set<Integer> getSlotsWithUnknownWrites() {
-        return unknownWritesBySlot.keySet();
+    IncrementHistory getIncrements() {
+        return increments;
+    }
+
+    int[] listSlotsWithUnknownWrites() {
+        return Stream.concat(
+                        unknownWritesBySlot.keySet().stream(), increments.listSlotsWithUnknownIncrements().stream())
+                .distinct()
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     boolean areDeletesFinal() {

@@ -13,7 +13,9 @@ import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.client.WriteResult;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's writes: sends them open loop and enters each, with its outcome, in the history. */
 final class WriteLoad {
@@ -21,6 +23,7 @@ final class WriteLoad {
     private final double writesPerSecond;
     private final WriteGenerator generator;
     private final WriteHistory history;
+    private final @Nullable IncrementLoad increments;
     private final SplittableRandom arrivalRandom;
     private final PendingRequests pendingRequests = new PendingRequests();
 
@@ -35,7 +38,21 @@ final class WriteLoad {
                 state.nextRevision(),
                 writesPerSecond,
                 random);
-        history = new WriteHistory(state, writesPerSecond, options.warmUp.plus(options.duration), !options.openSearch);
+        history = new WriteHistory(
+                state, writesPerSecond, options.warmUp.plus(options.duration), !options.openSearch, options.hasViews());
+        increments = options.getIncrementRate() == 0
+                ? null
+                : new IncrementLoad(
+                        partition,
+                        generator.createIncrementGenerator(random.split()),
+                        history,
+                        (double) options.getIncrementRate() / partition.count(),
+                        random.split(),
+                        new PendingRequests());
+    }
+
+    Optional<IncrementLoad> findIncrements() {
+        return Optional.ofNullable(increments);
     }
 
     Partition getPartition() {
@@ -70,11 +87,17 @@ final class WriteLoad {
      */
     synchronized void awaitOutcomes() throws IOException, InterruptedException {
         pendingRequests.awaitAll();
+        if (increments != null) {
+            increments.awaitOutcomes();
+        }
     }
 
     private void sendBatch(WriteBatch batch, long scheduledNanos, RestTarget home, Recorder recorder) {
         List<Write> writes = batch.writes();
         writes.forEach(write -> history.addWrite(write, recorder.clock().toRunTime(scheduledNanos)));
+        if (increments != null) {
+            increments.generator().addCreatedListings(batch);
+        }
         pendingRequests.trackRequest(home.send(batch.request()).handle((response, failure) -> {
             if (failure != null) {
                 completeWrites(
@@ -117,9 +140,8 @@ final class WriteLoad {
                 continue;
             }
             recorder.measurements().addCount(Series.UNCHANGED_WRITE, scheduledTime, 1);
-            // OpenSearch answers 409 to one of two concurrent updates of a document.
             boolean explained = rejected
-                    ? history.isRejectionExplained(write) || (result.status() == 409 && !history.areDeletesFinal())
+                    ? history.isRejectionExplained(write) || history.isUpdateConflictExpected(result)
                     : write.kind() == Write.Kind.PRICE_CHANGE;
             recorder.checks()
                     .recordCheck(

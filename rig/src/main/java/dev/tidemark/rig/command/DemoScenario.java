@@ -96,7 +96,7 @@ final class DemoScenario {
                     .execute(RestRequest.create(
                             "POST",
                             index.getPath("/_rebuild"),
-                            ListingIndex.createRebuildBody(SHARD_COUNT + 1, null, "home")));
+                            index.createRebuildBody(SHARD_COUNT + 1, null, "home")));
             if (response.isSuccessful()) {
                 enterPhase(
                         Phase.REBUILD,

@@ -31,6 +31,11 @@ record Clause(String json, Predicate<Listing> predicate) {
                 listing -> prices.containsValue(listing.price()));
     }
 
+    static Clause createMinViews(int minViews) {
+        return new Clause(
+                "{\"range\":{\"views\":{\"gte\":" + minViews + "}}}", listing -> listing.countViews() >= minViews);
+    }
+
     static Clause createDateRange(Range createdMillis) {
         return new Clause(
                 "{\"range\":{\"created\":{\"gte\":\"" + Instant.ofEpochMilli(createdMillis.min()) + "\",\"lte\":\""

@@ -12,6 +12,8 @@ public record HitSort(String json, ToDoubleBiFunction<Listing, Double> key, doub
     static final HitSort SCORE = new HitSort("", (_, score) -> -score, 0);
     static final HitSort DATE = new HitSort(
             ",\"sort\":[{\"created\":\"desc\"}]", (listing, _) -> (double) -listing.parseCreatedMillis(), 0);
+    static final HitSort VIEWS =
+            new HitSort(",\"sort\":[{\"views\":\"desc\"}]", (listing, _) -> -listing.countViews(), 0);
     static final HitSort PRICE = new HitSort(",\"sort\":[{\"price\":\"asc\"}]", (listing, _) -> listing.price(), 0);
     static final HitSort PRICE_DESCENDING =
             new HitSort(",\"sort\":[{\"price\":\"desc\"}]", (listing, _) -> -listing.price(), 0);

@@ -38,6 +38,7 @@ public final class ListingGenerator {
 
     private final long seed;
     private final long loadedCount;
+    private final boolean hasViews;
     /** One slot for each word: its length with a trailing space, then its letters and that space. */
     private final byte[] vocabulary;
 
@@ -47,6 +48,12 @@ public final class ListingGenerator {
 
     /** The initial load has the ids from 0 to {@code loadedCount - 1}. */
     public ListingGenerator(long seed, long loadedCount) {
+        this(seed, loadedCount, false);
+    }
+
+    /** With {@code hasViews}, each listing has the field {@code views}, at 0. */
+    public ListingGenerator(long seed, long loadedCount, boolean hasViews) {
+        this.hasViews = hasViews;
         this.seed = seed;
         this.loadedCount = loadedCount;
         this.vocabulary = createVocabulary(Seeds.createRandom(seed));
@@ -78,6 +85,10 @@ public final class ListingGenerator {
         return seed;
     }
 
+    public boolean hasViews() {
+        return hasViews;
+    }
+
     public long getLoadedCount() {
         return loadedCount;
     }
@@ -99,7 +110,8 @@ public final class ListingGenerator {
                 createPrice(id, revision),
                 Instant.ofEpochMilli(createdMillis).toString(),
                 new Listing.Location(
-                        identity.nextInt(250_000, 600_000) / 1e4, identity.nextInt(-1_250_000, 300_000) / 1e4));
+                        identity.nextInt(250_000, 600_000) / 1e4, identity.nextInt(-1_250_000, 300_000) / 1e4),
+                hasViews ? 0 : null);
     }
 
     String sampleBrand(SplittableRandom random) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The index that holds the listings: its paths, settings and mappings. */
-public record ListingIndex(String name) {
+public record ListingIndex(String name, boolean hasViews) {
     private static final String MAPPINGS = """
             {"properties": {
               "title": {"type": "text"},
@@ -19,6 +19,10 @@ public record ListingIndex(String name) {
               "price": {"type": "integer"},
               "created": {"type": "date"},
               "location": {"type": "geo_point"}}}""";
+
+    public ListingIndex(String name) {
+        this(name, false);
+    }
 
     /** Returns the index's path followed by {@code suffix}, such as {@code /_search}. */
     public String getPath(String suffix) {
@@ -34,13 +38,13 @@ public record ListingIndex(String name) {
     }
 
     /** Returns a rebuild's body whose mapping stems descriptions. No search of the standard mix depends on that. */
-    public static ObjectNode createRebuildBody(int shardCount, @Nullable Integer replicaCount, String source) {
+    public ObjectNode createRebuildBody(int shardCount, @Nullable Integer replicaCount, String source) {
         ObjectNode body = createLayout(shardCount, replicaCount).put("source", source);
         body.withObject("/mappings/properties/description").put("analyzer", "english");
         return body;
     }
 
-    private static ObjectNode createLayout(int shardCount, @Nullable Integer replicaCount) {
+    private ObjectNode createLayout(int shardCount, @Nullable Integer replicaCount) {
         ObjectNode body = Json.MAPPER.createObjectNode();
         ObjectNode settings = body.putObject("settings")
                 .put("number_of_shards", shardCount)
@@ -49,6 +53,10 @@ public record ListingIndex(String name) {
         if (replicaCount != null) {
             settings.put("number_of_replicas", replicaCount);
         }
-        return body.set("mappings", Json.MAPPER.readTree(MAPPINGS));
+        body.set("mappings", Json.MAPPER.readTree(MAPPINGS));
+        if (hasViews) {
+            body.withObject("/mappings/properties/views").put("type", "integer");
+        }
+        return body;
     }
 }

@@ -28,6 +28,7 @@ public final class SearchGenerator {
     private static final int EXCLUDED_WORD_COUNT = 100;
     private static final int TITLE_SAMPLE_SIZE = 100_000;
     private static final long POOL_STREAM = 4;
+    private static final List<ViewUsage> VIEW_USAGES = List.of(ViewUsage.values());
     private static final int[] ROUND_PRICES = {0, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 200_000};
 
     private final ListingGenerator listings;
@@ -68,7 +69,15 @@ public final class SearchGenerator {
         return createQuery(SearchMix.STANDARD, random);
     }
 
+    /** If the listings have {@code views}, a fifth of the searches sort, filter or score by it. */
     public SearchQuery createQuery(SearchMix mix, SplittableRandom random) {
+        SearchQuery query = createQueryWithoutViews(mix, random);
+        return listings.hasViews() && random.nextInt(5) == 0
+                ? VIEW_USAGES.get(random.nextInt(VIEW_USAGES.size())).rewriteSearch(query)
+                : query;
+    }
+
+    private SearchQuery createQueryWithoutViews(SearchMix mix, SplittableRandom random) {
         Kind kind = mix.kind() != null
                 ? mix.kind()
                 : Objects.requireNonNull(kindsByPercentile.get(mix.workload())).get(random.nextInt(100));

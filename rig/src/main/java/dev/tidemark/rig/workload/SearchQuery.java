@@ -70,6 +70,11 @@ public record SearchQuery(
         }
     }
 
+    SearchQuery withQuery(Clause query, HitSort newSort) {
+        return new SearchQuery(
+                kind, repeated, query.json(), query.predicate(), newSort, from, otherMembers, hasBrandFacet);
+    }
+
     public String toJson() {
         return "{\"size\":" + HIT_COUNT + (from > 0 ? ",\"from\":" + from : "") + ",\"query\":" + queryJson
                 + sort.json() + otherMembers + "}";

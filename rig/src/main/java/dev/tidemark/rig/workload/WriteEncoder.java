@@ -5,14 +5,27 @@ import dev.tidemark.tools.client.RestRequest;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
 
-/** Turns writes into HTTP requests. Thread-safe. */
-public record WriteEncoder(ListingGenerator listings, ListingIndex index, Partition partition) {
+/**
+ * Turns writes into HTTP requests. Thread-safe.
+ *
+ * @param keepsViews whether an edit is a partial update of every field but {@code views}, instead of an index operation
+ */
+public record WriteEncoder(ListingGenerator listings, ListingIndex index, Partition partition, boolean keepsViews) {
+    public WriteEncoder(ListingGenerator listings, ListingIndex index, Partition partition) {
+        this(listings, index, partition, false);
+    }
+
     RestRequest encodeSingle(Write write) {
         long id = partition.toId(write.slot());
         return switch (write.kind()) {
             case CREATE -> RestRequest.create("PUT", index.getPath("/_create/" + id), encodeBody(write));
-            case EDIT -> RestRequest.create("PUT", index.getPath("/_doc/" + id), encodeBody(write));
+            case EDIT ->
+                keepsViews
+                        ? RestRequest.create("POST", index.getPath("/_update/" + id), encodeBody(write))
+                        : RestRequest.create("PUT", index.getPath("/_doc/" + id), encodeBody(write));
             case PRICE_CHANGE -> RestRequest.create("POST", index.getPath("/_update/" + id), encodeBody(write));
             case DELETE -> RestRequest.create("DELETE", index.getPath("/_doc/" + id));
         };
@@ -23,7 +36,7 @@ public record WriteEncoder(ListingGenerator listings, ListingIndex index, Partit
         for (Write write : writes) {
             String action = switch (write.kind()) {
                 case CREATE -> "create";
-                case EDIT -> "index";
+                case EDIT -> keepsViews ? "update" : "index";
                 case PRICE_CHANGE -> "update";
                 case DELETE -> "delete";
             };
@@ -39,6 +52,10 @@ public record WriteEncoder(ListingGenerator listings, ListingIndex index, Partit
 
     private byte[] encodeBody(Write write) {
         long id = partition.toId(write.slot());
+        if (keepsViews && write.kind() == Write.Kind.EDIT) {
+            ObjectNode fields = Json.MAPPER.valueToTree(listings.createListing(id, write.revision()));
+            return Json.MAPPER.writeValueAsBytes(Map.of("doc", fields.without("views")));
+        }
         return write.kind().hasFullSource()
                 ? Json.MAPPER.writeValueAsBytes(listings.createListing(id, write.revision()))
                 : ("{\"doc\":{\"price\":" + listings.createPrice(id, write.revision()) + "}}")

@@ -2,7 +2,9 @@ package dev.tidemark.rig.workload;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -62,20 +64,26 @@ public final class WriteGenerator {
         return requestsPerSecond;
     }
 
+    /** Returns a generator with the same popularity ranks. Must precede the first {@link #createBatch}. */
+    public IncrementGenerator createIncrementGenerator(SplittableRandom incrementRandom) {
+        return new IncrementGenerator(encoder.index(), encoder.partition(), slotsByRank, rankSampler, incrementRandom);
+    }
+
     /** Returns the next request. A tenth of all writes are single requests. */
     public WriteBatch createBatch() {
+        Map<Integer, Integer> createdSlotsByRank = new HashMap<>();
         if (random.nextDouble() < singleProbability) {
-            Write write = createWrite();
-            return new WriteBatch(List.of(write), false, encoder.encodeSingle(write));
+            Write write = createWrite(createdSlotsByRank);
+            return new WriteBatch(List.of(write), false, encoder.encodeSingle(write), createdSlotsByRank);
         }
         List<Write> writes = new ArrayList<>(bulkSize);
         for (int index = 0; index < bulkSize; index++) {
-            writes.add(createWrite());
+            writes.add(createWrite(createdSlotsByRank));
         }
-        return new WriteBatch(writes, true, encoder.encodeBulk(writes));
+        return new WriteBatch(writes, true, encoder.encodeBulk(writes), createdSlotsByRank);
     }
 
-    private Write createWrite() {
+    private Write createWrite(Map<Integer, Integer> createdSlotsByRank) {
         if (kindIndex == 0) {
             Collections.shuffle(shuffledKinds, random);
         }
@@ -93,6 +101,7 @@ public final class WriteGenerator {
             return new Write(Write.Kind.DELETE, slotsByRank[freeRank], nextRevision++);
         }
         slotsByRank[freeRank] = nextSlot;
+        createdSlotsByRank.put(freeRank, nextSlot);
         freeRank = NO_RANK;
         return new Write(Write.Kind.CREATE, nextSlot++, nextRevision++);
     }

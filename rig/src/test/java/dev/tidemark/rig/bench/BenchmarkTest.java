@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xml.sax.InputSource;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
@@ -92,6 +93,41 @@ class BenchmarkTest {
     }
 
     @Test
+    void checksSumsOfIncrementsAcrossRuns() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(Defect.NONE)) {
+            String stateFlag = " --state " + directory.resolve("state");
+            for (String flags : List.of("--increment-rate 2000", "--increment-rate 2000 --skip-load")) {
+                JsonNode report = runBench(cluster, flags + stateFlag);
+                assertThat(listFailedChecks(report)).isEmpty();
+                assertThat(report.at("/increments/count").asLong()).isPositive();
+            }
+            assertThat(listFailedChecks(runBench(cluster, "--increment-rate 0 --skip-load" + stateFlag)))
+                    .isEmpty();
+            assertThatThrownBy(() -> runBench(cluster, "--skip-load" + stateFlag))
+                    .hasMessageContaining("--increment-rate");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LOST_INCREMENTS", "REPEATED_INCREMENTS"})
+    void detectsWrongSums(Defect defect) throws Exception {
+        try (FakeCluster cluster = new FakeCluster(defect)) {
+            assertThat(listFailedChecks(runBench(cluster, "--increment-rate 2000")))
+                    .contains("hit_state", "final_state");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNKNOWN_OUTCOMES", "LATE_WRITES"})
+    void allowsForIncrementsOfUnknownOutcome(Defect defect) throws Exception {
+        try (FakeCluster cluster = new FakeCluster(defect)) {
+            JsonNode report = runBench(cluster, "--allow-failures --increment-rate 2000");
+            assertThat(listFailedChecks(report)).isEmpty();
+            assertThat(report.path("failures").path("increment/503").asLong()).isPositive();
+        }
+    }
+
+    @Test
     void drivesPlainOpenSearch() throws Exception {
         try (FakeCluster cluster = new FakeCluster(Defect.PLAIN_OPENSEARCH)) {
             JsonNode report = runBench(cluster, "--opensearch");
@@ -141,8 +177,9 @@ class BenchmarkTest {
         }
     }
 
-    @Test
-    void mergesResultsOfSeveralProcesses() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --increment-rate 2000"})
+    void mergesResultsOfSeveralProcesses(String incrementFlag) throws Exception {
         int port;
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             port = socket.getLocalPort();
@@ -156,7 +193,7 @@ class BenchmarkTest {
                     index -> reports[index] = runBench(
                             cluster,
                             "--processes 3 --coordinator 127.0.0.1:" + port + " --process " + index + " "
-                                    + roleFlags.get(index)));
+                                    + roleFlags.get(index) + incrementFlag));
         }
         assertThat(listFailedChecks(reports[0])).isEmpty();
         assertThat(reports[0].at("/lag/by_region/far/count")).isEqualTo(reports[0].at("/writes/count"));

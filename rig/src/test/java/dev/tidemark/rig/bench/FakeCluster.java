@@ -41,6 +41,10 @@ final class FakeCluster implements AutoCloseable {
         FROZEN_WATERMARK,
         LOST_PRICE_CHANGES,
         LOST_DELETES,
+        /** Some increments raise only the version. */
+        LOST_INCREMENTS,
+        /** Some increments are executed twice, so the version and the sum agree with each other. */
+        REPEATED_INCREMENTS,
         WRONG_VERSION,
         IGNORED_FILTER,
         REVERSED_SORT,
@@ -147,6 +151,9 @@ final class FakeCluster implements AutoCloseable {
 
     private ObjectNode executeWrite(String action, String id, String body) {
         boolean affected = action.equals("update") && writeCount % 10 == 0;
+        if (affected && defect == Defect.REPEATED_INCREMENTS && body.contains("ctx._source")) {
+            applyWrite(action, id, body);
+        }
         if (affected && defect == Defect.LATE_WRITES) {
             writeCount++;
             deferredChanges.add(() -> applyWrite(action, id, body));
@@ -191,8 +198,9 @@ final class FakeCluster implements AutoCloseable {
             case "update" ->
                 defect == Defect.LOST_PRICE_CHANGES
                         ? previous.source()
-                        : previous.source().deepCopy().setAll((ObjectNode)
-                                Json.MAPPER.readTree(body).get("doc"));
+                        : previous.source()
+                                .deepCopy()
+                                .setAll(resolveUpdate(previous.source(), Json.MAPPER.readTree(body)));
             default -> (ObjectNode) Json.MAPPER.readTree(body);
         };
         int version = previous == null ? 1 : previous.version() + 1;
@@ -201,6 +209,19 @@ final class FakeCluster implements AutoCloseable {
         return defect == Defect.UNKNOWN_OUTCOMES && writeCount % 10 == 5
                 ? result.put("status", 503)
                 : result.put("status", 200).put("_seq_no", seqNo).put("_version", version);
+    }
+
+    private ObjectNode resolveUpdate(ObjectNode source, JsonNode update) {
+        if (update.has("doc")) {
+            return (ObjectNode) update.get("doc");
+        }
+        boolean lost = defect == Defect.LOST_INCREMENTS && writeCount % 10 == 0;
+        return Json.MAPPER
+                .createObjectNode()
+                .put(
+                        "views",
+                        source.get("views").asInt()
+                                + (lost ? 0 : update.at("/script/params/count").asInt()));
     }
 
     private List<String> listLiveIds() {
@@ -237,6 +258,8 @@ final class FakeCluster implements AutoCloseable {
             return query.at("/bool/must").valueStream().allMatch(clause -> matchesQuery(clause, id))
                     && (defect == Defect.IGNORED_FILTER
                             || query.at("/bool/filter").valueStream().allMatch(clause -> matchesQuery(clause, id)));
+        } else if (query.has("function_score")) {
+            return matchesQuery(query.at("/function_score/query"), id);
         } else if (query.has("ids")) {
             return query.at("/ids/values")
                     .valueStream()
@@ -251,7 +274,8 @@ final class FakeCluster implements AutoCloseable {
         return query.path("range").propertyStream().allMatch(range -> {
             long value = toNumber(source.get(range.getKey()));
             return value >= toNumber(range.getValue().get("gte"))
-                    && value <= toNumber(range.getValue().get("lte"));
+                    && (!range.getValue().has("lte")
+                            || value <= toNumber(range.getValue().get("lte")));
         });
     }
 

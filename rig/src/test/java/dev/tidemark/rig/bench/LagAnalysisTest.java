@@ -23,7 +23,7 @@ class LagAnalysisTest {
     private final RunClock clock = new RunClock(0, Duration.ZERO, DURATION, new ClockSample(0, 7, 0));
     private final Recorder recorder = new Recorder(clock, new Measurements(), new Checks(), false);
     private final WriteHistory history =
-            new WriteHistory(PartitionState.createLoaded(1, 100, Partition.ALL), 1, DURATION, true);
+            new WriteHistory(PartitionState.createLoaded(1, 100, Partition.ALL), 1, DURATION, true, false);
 
     @Test
     void countsStallBeforeTheAcknowledgementAsLag() {
