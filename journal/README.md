@@ -37,6 +37,8 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [bulk-pacing](bulk-pacing.md) | Sharing a link between backfills and the live stream |
 | [read-point](read-point.md) | A watermark that never decreases, without a leader |
 | [placement](placement.md) | Which node holds which replica |
+| [zones-and-lost-nodes](zones-and-lost-nodes.md) | Zones, and why a lost node is no drained node |
+| [log-regions](log-regions.md) | Log nodes in three regions, and moving home |
 | [scale](scale.md) | What grows with the node count |
 
 | index nodes | topic |

@@ -36,7 +36,7 @@ isolated. In the first and third runs the load ended before the balancing. The t
 ## Limits
 
 - The model was written after the policy's first version. Neither it nor the simulation found a defect.
-- A replacement still counts as the loss of one register until it ends (`OVERLAPPING_LOSSES`), and no operator chooses its time now.
+- A replacement first counted as the loss of one register, although no operator chooses its time now. [520](bugs/520-old-disk-during-relay-replacement.md) removed that limit.
 - A leader that changes more often than `placement.replace_after` marks no node as lost.
 - Running log nodes are not exchanged for spares to spread them.
 - A restore of a backup that precedes several replacements in one region is untested.

@@ -6,18 +6,18 @@
  * outdated topology. Every reply carries its relay's version, and a gateway discards a pair in which one reply shows
  * that the other's relay has been replaced. Relay 3 answers only at or above a floor, which it gets in one of two ways:
  *
- *   - It merges relays 1 and 2, which stores version 1 on both.
+ *   - It merges relays 1 and 2, which stores version 1 on both. That is a floor if both are at their own; else home's position is.
  *   - It merges one of them, and then stores version 1 on relay 0, which stops voting and hands its register over. That
  *     is a floor if relay 0 had one, and no earlier process of relay 3 can have voted. Home's position is one otherwise.
  *
- * Relay FAULTY may also restart once with any older register and voting set, before or after that.
+ * Relay FAULTY may also restart once with any older register and voting set, at any time. Its merge is a floor
+ * only if relay 3 is at its own, or is no member.
  *
  * Checked: a read returns no less than any read that finished before it began. With DEAD, also that relay 3 gets a
  * floor while that relay is down and home is unreachable.
  *
- * Parameters: TICKS ticks; RESTARTS, 0 or 1; FAULTY, 0, 1 or 3; DEAD, 0 or 2. A restart of relay 1 is a disk loss, as
- * is a merge without relay 0, and the rule assumes one at a time, as in read_point.pml. OVERLAPPING_LOSSES lets them
- * overlap. Incarnation numbers are left to read_point.pml, so no round of a read spans the restart here.
+ * Parameters: TICKS ticks; RESTARTS, 0 or 1; FAULTY, 0, 1 or 3; DEAD, 0 or 2.
+ * Incarnation numbers are left to read_point.pml, so no round of a read spans the restart here.
  *
  * Each flag removes one rule:
  *   NO_FENCE            gateways ignore the versions in the replies
@@ -27,6 +27,7 @@
  *   HANDOVER_FIRST      the handover may precede the merge of a peer
  *   HANDOVER_NO_FLOOR   a restarted old relay hands over a register that has no floor
  *   HANDOVER_TWICE      a restarted new relay takes the handover as its floor again
+ *   INCOMPLETE_MERGE    a merge is a floor although two of its registers have none
  *   STALE_MERGE         a restarted relay completes its merge with the old set, although a peer knows the new one
  *   FLOOR_WITHOUT_LOG   a restarted relay answers at home's floor before its log has the catalog at that position
  */
@@ -52,6 +53,11 @@
 #define VOTES(r, version) (r != (version -> OLD : NEW))
 #define ANSWERS(r, candidate) (VOTES(r, relay[r].version) && MAX(relay[r].tick, candidate) >= relay[r].floor)
 #define AT_FLOOR(r) (relay[r].tick >= relay[r].floor)
+#ifdef INCOMPLETE_MERGE
+#define IS_COMPLETE(r) true
+#else
+#define IS_COMPLETE(r) AT_FLOOR(r)
+#endif
 
 typedef Relay { byte tick; byte floor; bit version };
 Relay relay[4];
@@ -74,11 +80,7 @@ proctype Environment() {
   byte r, candidate;
   do
   :: d_step { home_tick < TICKS -> home_tick++ }
-#ifdef OVERLAPPING_LOSSES
   :: home_version = 1
-#else
-  :: d_step { AT_FLOOR(1) -> home_version = 1 }
-#endif
   :: atomic { choose(r, 3); relay[r].version = home_version; r = 0 }  /* A relay's log reaches the catalog. */
   :: atomic {  /* A delayed request, or one whose gateway has died. */
        choose(r, 3); choose(candidate, home_tick);
@@ -156,17 +158,17 @@ inline merge_into_new(peer) {
 #ifdef JOIN_BY_HOME
 #define MAY_ASK_HOME true
 #else
-#define MAY_ASK_HOME (handed_over && DEAD == 255)
+#define MAY_ASK_HOME ((handed_over || (merged_first && merged_second)) && DEAD == 255)
 #endif
 
 proctype Join() {
-  bool merged_first, merged_second, handed_over, merged_both;
+  bool merged_first, merged_second, handed_over, merged_both, first_complete;
   relay[NEW].version;
   do
-  :: d_step { !merged_first -> merge_into_new(1); merged_first = true }
+  :: d_step { !merged_first -> merge_into_new(1); merged_first = true; first_complete = IS_COMPLETE(1) }
   :: d_step { !merged_second && DEAD != 2 -> merge_into_new(2); merged_second = true }
   :: d_step {
-       merged_first && merged_second && !merged_both ->
+       merged_first && merged_second && first_complete && !merged_both ->
        relay[NEW].floor = MIN(relay[NEW].floor, relay[NEW].tick); merged_both = true
      }
   :: d_step {
@@ -207,25 +209,24 @@ inline merge_into_restarted(peer, merged) {
 #else
 #define MERGE_IS_CURRENT (merge_version == relay[FAULTY].version && VOTES(FAULTY, merge_version))
 #endif
-#if defined(OVERLAPPING_LOSSES) || FAULTY == OLD
-#define MAY_RESTART true
-#else
-#define MAY_RESTART (FAULTY != NEW && (!home_version || AT_FLOOR(NEW)))
-#endif
 #define FIRST_PEER (FAULTY == OLD -> 1 : (merge_version -> NEW : OLD))
 
 proctype Restart() {
   byte older;
   bit merge_version;
-  bool merged_first, merged_second;
+  bool merged_first, merged_second, first_complete;
   atomic {
-    RESTARTS > 0 && MAY_RESTART && !in_round[0] && !in_round[1] ->
+    RESTARTS > 0 && FAULTY != NEW && !in_round[0] && !in_round[1] ->
     choose(older, relay[FAULTY].tick); relay[FAULTY].tick = older;
     choose(older, relay[FAULTY].version); relay[FAULTY].version = older; merge_version = older;
     relay[FAULTY].floor = UNKNOWN; older = 0
   }
   do
-  :: d_step { !merged_first -> older = FIRST_PEER; merge_into_restarted(older, merged_first); older = 0 }
+  :: d_step {
+       !merged_first ->
+       older = FIRST_PEER; merge_into_restarted(older, merged_first);
+       first_complete = older != NEW || IS_COMPLETE(NEW); older = 0
+     }
   :: d_step { !merged_second -> merge_into_restarted(2, merged_second) }
 #ifndef STALE_MERGE
   :: d_step {
@@ -234,7 +235,7 @@ proctype Restart() {
      }
 #endif
   :: d_step {
-       merged_first && merged_second && MERGE_IS_CURRENT ->
+       merged_first && merged_second && first_complete && MERGE_IS_CURRENT ->
        relay[FAULTY].floor = MIN(relay[FAULTY].floor, relay[FAULTY].tick)
      } break
   :: d_step {

@@ -362,11 +362,16 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [406](406-refresh-succeeds-for-lost-write.md) | fixed | wrong | `refresh` succeeds for a write that a restore has lost. | RefreshWaitTest |
 | [410](410-new-paced-feed-is-throttled.md) | open | stall | A paced feed in large bulks that starts just before searches queue waits 10 s and gets 429. Seen once. | none |
 | [435](435-retained-snapshot-deletes-update-file.md) | fixed | stall | A retained snapshot deletes an update file of the reopened replica. | UpdateRecoveryTest |
+| [455](455-voters-alternate-refusing-pre-votes.md) | fixed | stall | Two voters took turns at refusing a pre-vote. | LogRegionsIT |
+| [456](456-minority-raises-its-term.md) | fixed | stall | A minority raised its term, and deposed the leader after the heal. | LogMembershipTest |
+| [457](457-return-home-aborts-an-admission.md) | fixed | stall | The return of the leadership aborted the admission of a log node. | LeadershipPolicyTest |
 | [465](465-outdated-export-begins-reseed.md) | fixed | loss | An outdated export ends the write hold, and the re-seed discards later writes. | ExportTargetTest |
 | [466](466-noop-ends-loss-detection.md) | fixed | wrong | After a rollback, a `noop` prevents the write hold, so a deleted document returns. | LostWriteDetectorTest |
 | [467](467-load-awaits-region-without-read-point.md) | fixed | stall | After a lost majority, `load` times out and does not end the write hold. | ExportTargetTest |
 | [468](468-partial-point-erases-points-in-array.md) | fixed | loss | Under `ignore_malformed`, a partial geo point erases that part of every point in an array of objects. | DottedPathResolverTest |
 | [469](469-abandoned-log-begins-write-hold.md) | fixed | stall | One log node with an abandoned disk begins a write hold. | `homelog_newer_disk_after_rollback_loses_writes` |
+| [480](480-restore-resets-voting-sets.md) | fixed | stall | A restore with `--replace-topology` reset the voting sets of surviving regions. | BackupTest |
+| [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement could lower the watermark. | HomeFloorTest |
 
 ## Limits for which no fix is known
 

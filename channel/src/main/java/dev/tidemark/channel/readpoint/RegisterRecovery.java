@@ -140,7 +140,12 @@ final class RegisterRecovery {
         overrideAvailable = false;
         witness.recordMerge(incarnation);
         // Two empty registers may be the majority that held the point. Then only home can bound it.
-        if (values.stream().filter(RegisterValue::empty).count() < 2) {
+        // During a replacement, so may any two that are incomplete: the joining relay's stands for one that is gone.
+        boolean isReplacing = getVotingSet().joiningRelay() != null;
+        if (values.stream()
+                        .filter(value -> value.empty() || (isReplacing && !value.complete()))
+                        .count()
+                < 2) {
             lowerMinReadSeqNo(getRegisterSeqNo());
         }
     }

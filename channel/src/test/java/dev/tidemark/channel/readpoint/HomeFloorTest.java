@@ -7,9 +7,12 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.simulator.SimulatedDisk;
+import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +143,41 @@ class HomeFloorTest {
                 .isNotEmpty()
                 .last()
                 .matches(status -> status.link().needsReseed());
+    }
+
+    @Test
+    void needsTheFloorOfHomeIfAPeerHasAnOldDiskDuringAReplacement() {
+        SimulatedDisk disk = new SimulatedDisk();
+        SimulatedRegion.RELAYS.forEach(
+                relay -> region.startRelay(relay, relay.equals("relay-2") ? disk : new SimulatedDisk()));
+        region.startRelay("relay-4", new SimulatedDisk());
+        region.simulation.runFor(Duration.ofSeconds(3));
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> region.network.getProcess(node).kill());
+        region.simulation.runFor(Duration.ofSeconds(2));
+        SimulatedDisk oldDisk = disk.copyAfterPowerLoss(region.simulation.getRandom());
+        region.network.getProcess("relay-1").kill();
+        region.network.getProcess("relay-2").kill();
+
+        region.answersProbes = false;
+        region.startRelay("relay-2", oldDisk);
+        region.replaceRelay("relay-1", "relay-4");
+        region.simulation.runFor(Duration.ofSeconds(3));
+        RoleContext gateway = region.network.startRole("gateway-1", Role.GATEWAY, Settings.DEFAULTS);
+        gateway.membership().observeCatalog(region.getLatestCatalog());
+        ExchangeClient client = new ExchangeClient(gateway);
+        var pointWithoutHome = client.exchange(Tick.ZERO);
+        region.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(pointWithoutHome)
+                .as("relay-1 and relay-2 may have published a later point")
+                .isCompletedExceptionally();
+
+        region.answersProbes = true;
+        SimulatedRegion.INDEX_NODES.forEach(region::startIndexNode);
+        region.simulation.runFor(Duration.ofSeconds(3));
+        var point = client.exchange(Tick.ZERO);
+        region.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(point).isCompleted();
     }
 
     private void enterHistory(String relay, History history) {

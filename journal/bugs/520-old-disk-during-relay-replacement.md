@@ -1,0 +1,11 @@
+# 520. An old relay disk during a replacement could lower the watermark
+
+**Found by** `models/relay_replacement.pml`, where it was a stated limit. It became a fault of the defaults once [replacements were unattended](../zones-and-lost-nodes.md). Not run on real processes.
+
+**How it showed.** Relays A and B published a point that C lacked. A went down, and D replaced it while B returned with an old disk. D merged B and C, B merged C and D, and each took the result as its floor.
+
+**Fix.** While the voting set has a joining relay, a merge is a floor only if two of its registers are complete. Otherwise the relay takes home's position.
+
+**Tests.** `HomeFloorTest.needsTheFloorOfHomeIfAPeerHasAnOldDiskDuringAReplacement`; `INCOMPLETE_MERGE` in the model.
+
+**Cost.** If a relay reboots during a replacement, and the region is then cut off, it answers 503 until it reaches home.
