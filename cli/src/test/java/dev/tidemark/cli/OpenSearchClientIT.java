@@ -9,18 +9,23 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.opensearch.client.json.JsonData;
 import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch._types.Conflicts;
+import org.opensearch.client.opensearch._types.FieldValue;
 import org.opensearch.client.opensearch._types.HealthStatus;
 import org.opensearch.client.opensearch._types.OpenSearchException;
 import org.opensearch.client.opensearch._types.Refresh;
 import org.opensearch.client.opensearch._types.Result;
 import org.opensearch.client.opensearch._types.Script;
 import org.opensearch.client.opensearch._types.SortOrder;
+import org.opensearch.client.opensearch._types.query_dsl.Query;
 import org.opensearch.client.opensearch.core.BulkRequest;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.search.Hit;
@@ -137,6 +142,83 @@ class OpenSearchClientIT {
                     .extracting(Hit::source)
                     .containsExactly(new Listing("Red wool coat", "brand", 110));
         }
+    }
+
+    @Test
+    void updatesAndDeletesByQueryWhileACounterOfEachMatchChanges() throws Exception {
+        OpenSearchClient home = createClient(HOME);
+        OpenSearchClient distant = createClient(cluster.listRegions().getLast());
+        home.indices()
+                .create(create -> create.index("sellers")
+                        .mappings(mappings -> mappings.source(source -> source.excludes("cost"))
+                                .properties("seller", field -> field.keyword(keyword -> keyword))
+                                .properties("cost", field -> field.long_(number -> number))
+                                .properties("views", field -> field.long_(number -> number))));
+        for (String seller : List.of("a", "b")) {
+            home.index(write ->
+                    write.index("sellers").id(seller).document(Map.of("seller", seller, "cost", 7, "views", 0)));
+        }
+        distant.indices().refresh(refresh -> refresh.index("sellers"));
+        Query bySeller =
+                Query.of(query -> query.term(term -> term.field("seller").value(FieldValue.of("a"))));
+        Query byCost = Query.of(query -> query.term(term -> term.field("cost").value(FieldValue.of(7))));
+        Query byViews =
+                Query.of(query -> query.range(range -> range.field("views").gte(JsonData.of(0))));
+        Script increment = Script.of(script -> script.inline(inline -> inline.source("ctx._source.views++")));
+        Script hide = Script.of(script -> script.inline(
+                inline -> inline.source("ctx._source.state = params.state").params("state", JsonData.of("hidden"))));
+        AtomicBoolean running = new AtomicBoolean(true);
+        FutureTask<Boolean> counter = new FutureTask<>(() -> {
+            while (running.get()) {
+                home.bulk(bulk -> bulk.index("sellers")
+                        .operations(operation ->
+                                operation.update(update -> update.id("a").script(increment))));
+            }
+            return true;
+        });
+        Thread.ofPlatform().start(counter);
+        try {
+            assertThat(distant.updateByQuery(update -> update.index("sellers")
+                                    .query(bySeller)
+                                    .script(hide)
+                                    .refresh(Refresh.True))
+                            .updated())
+                    .isEqualTo(1);
+            assertThat(distant.get(get -> get.index("sellers").id("a"), Object.class)
+                            .source()
+                            .toString())
+                    .contains("state=hidden")
+                    .doesNotContain("cost");
+            assertThat(distant.count(count -> count.index("sellers").query(byCost))
+                            .count())
+                    .isEqualTo(2);
+            TestCluster.waitFor("a conflict with the counter")
+                    .until(() -> distant.updateByQuery(update -> update.index("sellers")
+                                            .query(byViews)
+                                            .script(increment)
+                                            .conflicts(Conflicts.Proceed)
+                                            .refresh(Refresh.True))
+                                    .versionConflicts()
+                            == 1);
+            assertThat(distant.deleteByQuery(delete ->
+                                    delete.index("sellers").query(bySeller).refresh(Refresh.True))
+                            .deleted())
+                    .isEqualTo(1);
+        } finally {
+            running.set(false);
+        }
+        counter.get();
+        assertThat(distant.updateByQuery(update -> update.index("sellers").script(hide))
+                        .updated())
+                .isEqualTo(1);
+        assertThatExceptionOfType(OpenSearchException.class)
+                .isThrownBy(() ->
+                        distant.updateByQuery(update -> update.index("sellers").query(bySeller)))
+                .withMessageContaining("script is missing");
+        assertThatExceptionOfType(OpenSearchException.class)
+                .isThrownBy(() -> distant.updateByQuery(update -> update.index("sellers")
+                        .script(script -> script.inline(inline -> inline.source("ctx.op = 'noop'")))))
+                .withMessageContaining("invalid [script]");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.search;
 
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.read.ReadSession;
@@ -16,6 +17,7 @@ public final class SnapshotSearch {
     private final long keepAliveMillis;
     private @Nullable PointInTime point;
     private @Nullable IndexCondition indexCondition;
+    private History history = History.EMPTY;
     private boolean pinned;
     private long nowMillis;
 
@@ -40,6 +42,7 @@ public final class SnapshotSearch {
             closePoint();
             point = PointInTime.createPoint(requestedIndexName, current).scopeToRequest();
             nowMillis = task.getNowMillis();
+            history = current.getCatalog().history();
             IndexMetadata index = current.getCatalog().getIndex(requestedIndexName);
             indexCondition = new IndexCondition(
                     requestedIndexName,
@@ -53,6 +56,11 @@ public final class SnapshotSearch {
     /** Returns the condition for writes to the matches, or null if no search has found the index. */
     public @Nullable IndexCondition findIndexCondition() {
         return indexCondition;
+    }
+
+    /** Returns the epoch of a match's {@code seqNo} in this region's history. */
+    public long findEpochId(long seqNo) {
+        return history.findEpochId(seqNo);
     }
 
     ReadResponse recordResponse(ReadResponse response) {

@@ -17,9 +17,12 @@ import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.gateway.search.ReadResponse;
 import dev.tidemark.gateway.search.SnapshotSearch;
+import dev.tidemark.protocol.home.QueryMatch;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.query.dsl.JsonQueries;
+import dev.tidemark.query.dsl.QueryFields;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -28,14 +31,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One {@code _delete_by_query}. It pages through the matches of one snapshot in the order of their writes, and deletes each on the condition that it is unchanged. Pages follow each other, so no lock is needed.
+ * One {@code _delete_by_query} or {@code _update_by_query}. It pages through the matches of one snapshot, and writes each on the condition that it still matches. Pages follow each other, so no lock is needed.
  */
-final class DeleteByQuery {
+final class WriteByQuery {
     static final Set<String> PARAMETERS = Route.addParameters(
             ReadProtocol.FRESHNESS_PARAMETERS,
             "conflicts",
@@ -56,15 +60,21 @@ final class DeleteByQuery {
     private static final int PAGE_SIZE = 1000;
     private static final long MAX_PAGE_BYTES = 8 << 20;
 
-    /** A hit is in a node's response, the page, that page's JSON tree and a delete. */
+    /** A hit is in a node's response, the page, that page's JSON tree and an operation. */
     private static final long ID_COPY_COUNT = 4;
 
     private static final long OVERHEAD_BYTES_PER_HIT = 1024;
+
+    /** Each operation repeats the query's field names. With longer ones, the query counts as reading all fields. */
+    private static final int MAX_FIELD_NAMES_LENGTH = 512;
+
     private static final long RETRY_DELAY_MILLIS = 200;
 
     /** Lets the snapshot outlast a pause of the gateway between two pages. */
     private static final Duration KEEP_ALIVE_MARGIN = Duration.ofMinutes(1);
 
+    private final MatchAction action;
+    private final byte[] operationBody;
     private final RestRequest request;
     private final ReadOperations reads;
     private final MatchWriter writer;
@@ -73,28 +83,45 @@ final class DeleteByQuery {
     private final ObjectNode search = Json.MAPPER.createObjectNode();
     private final int pageSize;
     private final boolean proceedOnConflict;
-    private final long maxDeletedCount;
+    private final long maxSavedCount;
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private String indexName;
 
     private long matchCount;
-    private long deletedCount;
+    private long savedCount;
     private long conflictCount;
     private long batchCount;
 
-    DeleteByQuery(RestRequest request, ReadOperations reads, MatchWriter writer, Duration timeout, Settings settings) {
+    WriteByQuery(
+            MatchAction action,
+            RestRequest request,
+            ReadOperations reads,
+            MatchWriter writer,
+            Duration timeout,
+            Settings settings) {
+        this.action = action;
         this.request = request;
         this.reads = reads;
         this.writer = writer;
         this.timeout = timeout;
-        long bytesPerHit = OVERHEAD_BYTES_PER_HIT + ID_COPY_COUNT * settings.get(CoreSettings.MAX_ID_BYTES);
+        ObjectNode json = request.parseBodyObject();
+        operationBody = action.createOperationBody(request.getBody());
+        if (operationBody.length > settings.get(CoreSettings.MAX_DOCUMENT_BYTES)) {
+            throw ApiException.illegalArgument("the [script] of [" + operationBody.length + "] bytes exceeds ["
+                    + CoreSettings.MAX_DOCUMENT_BYTES.key() + "]");
+        }
+        if (action == MatchAction.UPDATE) {
+            json.remove("script");
+            json.putIfAbsent("query", JsonQueries.createQuery("match_all", Json.MAPPER.createObjectNode()));
+        }
+        long bytesPerHit =
+                OVERHEAD_BYTES_PER_HIT + operationBody.length + ID_COPY_COUNT * settings.get(CoreSettings.MAX_ID_BYTES);
         pageSize = Math.clamp(
                 MAX_PAGE_BYTES / bytesPerHit, 1, Math.min(PAGE_SIZE, settings.get(CoreSettings.MAX_RESULT_WINDOW)));
         // One reservation serves all pages, so that a lack of memory cannot end the request half-way.
         request.reserveMemory(pageSize * bytesPerHit);
         indexName = request.getIndexName();
         snapshot = reads.createSnapshotSearch(indexName, timeout.plus(KEEP_ALIVE_MARGIN));
-        ObjectNode json = request.parseBodyObject();
         String maxDocs = request.getParameters().get("max_docs");
         if (maxDocs != null
                 && json.has("max_docs")
@@ -112,9 +139,10 @@ final class DeleteByQuery {
                 "slices")) {
             Optional.ofNullable(request.getParameters().get(name)).ifPresent(value -> json.put(name, value));
         }
-        JsonObjectReader body = new JsonObjectReader(json, "delete_by_query", "action_request_validation_exception");
+        JsonObjectReader body =
+                new JsonObjectReader(json, action.operationName + "_by_query", "action_request_validation_exception");
         proceedOnConflict = body.getChoice("conflicts", "abort", "proceed").equals("proceed");
-        maxDeletedCount =
+        maxSavedCount =
                 body.findNode("max_docs") == null ? Long.MAX_VALUE : body.getInt("max_docs", 1, 1, Integer.MAX_VALUE);
         body.getChoice("wait_for_completion", "true");
         body.getChoice("requests_per_second", "-1");
@@ -135,31 +163,29 @@ final class DeleteByQuery {
         body.rejectUnreadKeys();
     }
 
-    /** Returns the position of the last saved delete, or {@link History.Position#NONE}. */
-    CompletableFuture<History.Position> deleteMatches(FreshnessDemand demand, Executor workers) {
-        return deleteRemainingMatches(demand, workers)
+    /** Returns the position of the last saved write, or {@link History.Position#NONE}. */
+    CompletableFuture<History.Position> writeMatches(FreshnessDemand demand, Executor workers) {
+        return writeRemainingMatches(demand, workers)
                 .whenComplete((_, _) -> snapshot.closePoint())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        Futures.unwrapFailure(failure) instanceof ApiException error
-                                ? addDeletedCount(error)
-                                : failure));
+                        Futures.unwrapFailure(failure) instanceof ApiException error ? addSavedCount(error) : failure));
     }
 
-    private CompletableFuture<History.Position> deleteRemainingMatches(FreshnessDemand demand, Executor workers) {
-        long size = Math.min(pageSize, maxDeletedCount - deletedCount);
+    private CompletableFuture<History.Position> writeRemainingMatches(FreshnessDemand demand, Executor workers) {
+        long size = Math.min(pageSize, maxSavedCount - savedCount);
         search.put("size", size);
         return readPage(demand, workers, System.nanoTime() + timeout.toNanos())
-                .thenComposeAsync(response -> deletePage(response, workers), workers)
+                .thenComposeAsync(response -> writePage(response, workers), workers)
                 .thenCompose(hitCount -> failures.isEmpty()
                                 && hitCount == size
-                                && deletedCount < maxDeletedCount
+                                && savedCount < maxSavedCount
                                 && !request.isDisconnected()
-                        ? deleteRemainingMatches(demand, workers)
+                        ? writeRemainingMatches(demand, workers)
                         : CompletableFuture.completedFuture(writer.getLastPosition()));
     }
 
     /** Returns the page's hit count. */
-    private CompletableFuture<Integer> deletePage(ReadResponse response, Executor workers) {
+    private CompletableFuture<Integer> writePage(ReadResponse response, Executor workers) {
         JsonNode page = Json.MAPPER.readTree(response.body());
         List<JsonNode> hits = page.at("/hits/hits").valueStream().toList();
         IndexCondition condition = snapshot.findIndexCondition();
@@ -174,9 +200,9 @@ final class DeleteByQuery {
         checkPage(response, page);
         indexName = hits.getFirst().get("_index").asString();
         search.set("search_after", hits.getLast().get("sort"));
-        List<WriteOperation> deletes = hits.stream().map(this::createDelete).toList();
-        return writer.sendPage(Objects.requireNonNull(condition), deletes)
-                .thenAcceptAsync(results -> countResults(deletes, results), workers)
+        List<WriteOperation> operations = createOperations(hits);
+        return writer.sendPage(Objects.requireNonNull(condition), operations)
+                .thenAcceptAsync(results -> countResults(operations, results), workers)
                 .thenApply(_ -> hits.size());
     }
 
@@ -205,40 +231,55 @@ final class DeleteByQuery {
         request.authorizeRequest();
     }
 
-    private ApiException addDeletedCount(ApiException error) {
-        return deletedCount == 0
+    private ApiException addSavedCount(ApiException error) {
+        return savedCount == 0
                 ? error
                 : new ApiException(
                         error.getStatus(),
                         error.getType(),
-                        error.getReason() + "; " + deletedCount + " documents were deleted before that");
+                        error.getReason() + "; " + savedCount + " documents were " + action.resultName
+                                + " before that");
     }
 
-    private WriteOperation createDelete(JsonNode hit) {
-        return new WriteOperation(
-                WriteOperation.Type.DELETE,
-                request.getIndexName(),
-                hit.get("_id").asString(),
-                new byte[0],
-                new WriteCondition(
-                        WriteCondition.VersionType.INTERNAL,
-                        null,
-                        hit.required("_seq_no").asLong(),
-                        1L));
+    private List<WriteOperation> createOperations(List<JsonNode> hits) {
+        Optional<List<String>> fieldNames = QueryFields.findFieldNames(search.get("query"))
+                .filter(names -> String.join(",", names).length() <= MAX_FIELD_NAMES_LENGTH);
+        return hits.stream()
+                .map(hit -> {
+                    long seqNo = hit.required("_seq_no").asLong();
+                    QueryMatch match = fieldNames
+                            .map(names -> new QueryMatch(snapshot.findEpochId(seqNo), names))
+                            .orElse(null);
+                    return new WriteOperation(
+                            action.operationType,
+                            request.getIndexName(),
+                            hit.get("_id").asString(),
+                            operationBody,
+                            WriteCondition.ofMatch(seqNo, match));
+                })
+                .toList();
     }
 
-    private void countResults(List<WriteOperation> deletes, List<WriteResult> results) {
+    /** The delete of a match is a conflict, although a single update would get 404. */
+    private static @Nullable ApiError findError(WriteResult result) {
+        ApiError error = result.error();
+        return error != null && error.type().equals("document_missing_exception")
+                ? new ApiError(409, "version_conflict_engine_exception", error.reason())
+                : error;
+    }
+
+    private void countResults(List<WriteOperation> operations, List<WriteResult> results) {
         batchCount++;
-        matchCount += deletes.size();
+        matchCount += operations.size();
         for (int i = 0; i < results.size(); i++) {
-            ApiError error = results.get(i).error();
+            ApiError error = findError(results.get(i));
             boolean conflict = error != null && error.status() == 409;
-            deletedCount += error == null ? 1 : 0;
+            savedCount += error == null ? 1 : 0;
             conflictCount += conflict ? 1 : 0;
             if (error != null && !(conflict && proceedOnConflict)) {
                 failures.addObject()
                         .put("index", indexName)
-                        .put("id", deletes.get(i).id())
+                        .put("id", operations.get(i).id())
                         .put("status", error.status())
                         .putObject("cause")
                         .put("type", error.type())
@@ -251,14 +292,21 @@ final class DeleteByQuery {
                 throw error.toException();
             }
         }
+        // Only home parses the script, so an invalid one fails each operation alike.
+        ApiError firstError = results.getFirst().error();
+        if (firstError != null
+                && firstError.status() == 400
+                && results.stream().allMatch(result -> firstError.equals(result.error()))) {
+            throw firstError.toException();
+        }
     }
 
     RestResponse formatResult(long tookMs, boolean timedOut) {
         if (timedOut && failures.isEmpty()) {
-            throw addDeletedCount(new ApiException(
+            throw addSavedCount(new ApiException(
                     504,
                     "timeout_exception",
-                    "the deletes are saved up to seq_no ["
+                    "the " + action.operationName + "s are saved up to seq_no ["
                             + writer.getLastPosition().seqNo()
                             + "], but were not searchable in this region within [timeout]"));
         }
@@ -267,7 +315,8 @@ final class DeleteByQuery {
                 .put("took", tookMs)
                 .put("timed_out", timedOut)
                 .put("total", matchCount)
-                .put("deleted", deletedCount)
+                .put("deleted", 0)
+                .put(action.resultName, savedCount)
                 .put("batches", batchCount)
                 .put("version_conflicts", conflictCount)
                 .put("noops", 0);

@@ -83,9 +83,14 @@ public final class WriteRoutes {
                         "retry_on_conflict",
                         "require_alias",
                         "_source"),
-                Route.of("POST /{index}/_delete_by_query", WRITE, DeleteByQuery.PARAMETERS, this::deleteByQuery)
-                        .withBody(),
+                createQueryRoute("POST /{index}/_delete_by_query", MatchAction.DELETE),
+                createQueryRoute("POST /{index}/_update_by_query", MatchAction.UPDATE),
                 createSingleRoute("DELETE /{index}/_doc/{id}", WriteOperation.Type.DELETE));
+    }
+
+    private Route createQueryRoute(String signature, MatchAction action) {
+        return Route.of(signature, WRITE, WriteByQuery.PARAMETERS, request -> writeByQuery(action, request))
+                .withBody();
     }
 
     private Route createSingleRoute(String signature, WriteOperation.Type type, String... extraOptions) {
@@ -160,10 +165,11 @@ public final class WriteRoutes {
         return ReadProtocol.addMinWatermarkHeader(response, WriteResult.findLastPosition(results));
     }
 
-    private CompletableFuture<RestResponse> deleteByQuery(RestRequest request) {
+    private CompletableFuture<RestResponse> writeByQuery(MatchAction action, RestRequest request) {
         long startNanos = loop.getNanoTime();
         WriteOptions options = WriteOptions.parseOptions(request, defaultTimeout);
-        DeleteByQuery operation = new DeleteByQuery(
+        WriteByQuery operation = new WriteByQuery(
+                action,
                 request,
                 reads,
                 new MatchWriter(request, home, forwarder, options, workers),
@@ -171,7 +177,7 @@ public final class WriteRoutes {
                 settings);
         FreshnessDemand demand = protocol.parseDemand(request);
         return operation
-                .deleteMatches(demand, workers)
+                .writeMatches(demand, workers)
                 .thenCompose(last -> last.seqNo() == 0 || options.refresh() == WriteOptions.Refresh.FALSE
                         ? CompletableFuture.completedFuture(false)
                         : request.cancelOnDisconnect(waiter.awaitSearchable(

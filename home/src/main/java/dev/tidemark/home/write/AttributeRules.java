@@ -31,6 +31,11 @@ record AttributeRules(List<AttributeFields> generations) {
         return isApplicable(patch) ? new AttributeState(state.contentSeqNo(), patch) : null;
     }
 
+    /** Returns whether {@code fieldName} is an attribute in any generation. */
+    boolean isAttribute(String fieldName) {
+        return generations.stream().anyMatch(fields -> fields.isAttribute(fieldName));
+    }
+
     private boolean isApplicable(AttributePatch patch) {
         for (AttributeFields fields : generations) {
             for (AttributeValue value : patch.values()) {

@@ -2,6 +2,8 @@ package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.record.AttributeValue;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.home.store.AttributeState;
 import dev.tidemark.home.store.DocumentKey;
@@ -9,6 +11,7 @@ import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentState.Kind;
 import dev.tidemark.home.write.VersionRules.Accepted;
 import dev.tidemark.mapping.DeletedIdPolicy;
+import dev.tidemark.protocol.home.QueryMatch;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
@@ -217,13 +220,38 @@ public final class ParsedWrite {
             throw createConflict("current seqNo [" + current.seqNo() + "] is above if_max_seq_no [" + ifMaxSeqNo + "]");
         }
         if (ifSeqNo == null
-                || (live && ifSeqNo == current.seqNo() && Objects.equals(condition.ifPrimaryTerm(), PRIMARY_TERM))) {
+                || (live
+                        && (ifSeqNo == current.seqNo() || isStillMatch(current, ifSeqNo))
+                        && Objects.equals(condition.ifPrimaryTerm(), PRIMARY_TERM))) {
             return;
         }
         throw createConflict("required seqNo [" + ifSeqNo + "], primary term [" + condition.ifPrimaryTerm() + "]. "
                 + (live
                         ? "current document has seqNo [" + current.seqNo() + "] and primary term [" + PRIMARY_TERM + "]"
                         : "but no document was found"));
+    }
+
+    /** Returns whether the writes after {@code matchSeqNo} have changed only attributes that the condition's query does not read. */
+    private boolean isStillMatch(DocumentState current, long matchSeqNo) {
+        QueryMatch match = condition.queryMatch();
+        AttributeState attributes = current.attributes();
+        if (match == null
+                || attributes == null
+                || matchSeqNo < attributes.contentSeqNo()
+                || matchSeqNo > current.seqNo()) {
+            return false;
+        }
+        // The region may have matched a write that home has lost. A re-seed replaces its history before its documents.
+        History history = schema.getHistory();
+        if (history.findEpochId(matchSeqNo) != match.epochId()
+                || (matchSeqNo <= history.reseedSeqNo() && matchSeqNo != attributes.contentSeqNo())) {
+            return false;
+        }
+        // The patch is cumulative, so it may also have fields that changed before matchSeqNo.
+        return attributes.patch().values().stream()
+                .map(AttributeValue::fieldName)
+                .allMatch(
+                        fieldName -> index.getAttributeRules().isAttribute(fieldName) && !match.readsField(fieldName));
     }
 
     private ApiException createConflict(String reason) {

@@ -3,6 +3,7 @@ package dev.tidemark.home.write;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
@@ -41,6 +42,10 @@ public final class WriteSchema {
 
     public Optional<ApiError> findViolation(IndexCondition condition) {
         return violationsByCondition.computeIfAbsent(condition, _ -> condition.findViolation(catalog));
+    }
+
+    History getHistory() {
+        return catalog.history();
     }
 
     int getMaxIdBytes() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifMaxSeqNo the write fails if it would replace a write with a higher {@code seq_no}
  * @param allowRecreate whether the write may start a deleted id again, whatever the settings of its index
  * @param exportedExternalVersion that of an exported document, whose {@code _version} is {@code version}; else null
+ * @param queryMatch relaxes {@code ifSeqNo}; null unless a query with known fields has selected the document
  */
 public record WriteCondition(
         VersionType versionType,
@@ -19,7 +20,8 @@ public record WriteCondition(
         @Nullable Long ifPrimaryTerm,
         @Nullable Long ifMaxSeqNo,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowRecreate,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExternalVersion exportedExternalVersion) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExternalVersion exportedExternalVersion,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable QueryMatch queryMatch) {
     public static final WriteCondition NONE = new WriteCondition(VersionType.INTERNAL, null, null, null);
 
     public WriteCondition(
@@ -35,6 +37,22 @@ public record WriteCondition(
             @Nullable Long ifMaxSeqNo,
             boolean allowRecreate) {
         this(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo, allowRecreate, null);
+    }
+
+    public WriteCondition(
+            VersionType versionType,
+            @Nullable Long version,
+            @Nullable Long ifSeqNo,
+            @Nullable Long ifPrimaryTerm,
+            @Nullable Long ifMaxSeqNo,
+            boolean allowRecreate,
+            @Nullable ExternalVersion exportedExternalVersion) {
+        this(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo, allowRecreate, exportedExternalVersion, null);
+    }
+
+    /** Returns the condition of a write to a document that a query has matched at {@code seqNo}. */
+    public static WriteCondition ofMatch(long seqNo, @Nullable QueryMatch queryMatch) {
+        return new WriteCondition(VersionType.INTERNAL, null, seqNo, 1L, null, false, null, queryMatch);
     }
 
     /** Returns whether the write restores one that home has lost, as a row of an export does. */
