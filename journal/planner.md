@@ -1,7 +1,7 @@
 # Choosing among postings, rows and their copies
 
 2027-01-09. **Decision:** every source of rows is an ordinary matcher with ascending doc ids, and the cheapest one leads, per segment.
-**The target of 0.9 ms per marketplace search at 20 million listings is missed.** That size was not measured here, but one shard of 3 million already costs about half of the target or more.
+**The target of 0.9 ms per marketplace search at 20 million listings is almost certainly missed.** That size was not measured here, but one shard of 3 million already costs about half of the target or more.
 
 ## The design
 
@@ -24,7 +24,19 @@ The constants in `Costs` are estimates from earlier entries. Only one was varied
 
 ## The mix
 
-MIXTABLE
+Three passes of one simultaneous run on the busy development machine, with 22 segments in 0.3.0 and 9 now. Only the current code had counters and a sampling profiler.
+**It is 1.3 to 1.6 times cheaper, where the target needs 4.** Other runs of it there took 570 to 960 µs. On a quiet machine, an earlier commit was *slower* than 0.3.0 at 2 million listings, 461 to 466 against 354 to 422, so even that gain needs confirming.
+
+| class | 0.3.0 | now |
+| --- | --- | --- |
+| **mix** | 747, 572, 612 | 466, 386, 456 |
+| `browse` | 698, 610, 655 | 383, 332, 389 |
+| `facets` | 1490, 1206, 1249 | 863, 670, 838 |
+| `function_score` | 877, 647, 701 | 610, 487, 558 |
+| `geo` | 523, 400, 460 | 297, 252, 316 |
+| `text_and` | 517, 336, 370 | 303, 251, 303 |
+| `text_or` | 831, 646, 690 | 599, 506, 584 |
+| `text_sorted` | 553, 409, 438 | 361, 316, 369 |
 
 ## Each change by itself
 
