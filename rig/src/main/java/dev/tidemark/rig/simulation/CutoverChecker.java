@@ -49,7 +49,7 @@ final class CutoverChecker extends Checker {
             if ((heldSeqNo == null
                             || !history.listActiveShards(region, heldSeqNo).contains(shard))
                     && !hasOtherIndexAdvanced(region, shard, previous, point)
-                    && !deletesServedIndex(previous, point)
+                    && !deletesServedIndex(region, previous, point)
                     && !isActiveSinceUnobservedCandidate(region, shard, previous, point)) {
                 reportViolation("region " + region + " publishes " + point + ", but shard " + shard
                         + " has held no tick since its cutover");
@@ -67,16 +67,24 @@ final class CutoverChecker extends Checker {
                                 .containsAll(List.of(shard, entry.getKey().shard()))));
     }
 
-    /** The deletion of an index counts as another index, but only for the tick of its own catalog. */
-    private boolean deletesServedIndex(Tick previous, Tick point) {
+    /** The deletion of an index that {@code region} has served counts as another index, but only for the tick of its own catalog. */
+    private boolean deletesServedIndex(String region, Tick previous, Tick point) {
         return point.seqNo() == point.catalogSeqNo() + 1
                 && history.getCatalogAt(previous.seqNo()).indexes().stream()
+                        .filter(index -> hasHeldTick(region, index.id()))
                         .anyMatch(index -> history.getCatalogAt(point.catalogSeqNo() - 1)
                                         .findIndex(index.id())
                                         .isPresent()
                                 && history.getCatalogAt(point.seqNo())
                                         .findIndex(index.id())
                                         .isEmpty());
+    }
+
+    private boolean hasHeldTick(String region, long indexId) {
+        return heldSeqNos.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().region().equals(region)
+                        && entry.getKey().shard().indexId() == indexId
+                        && !entry.getValue().isEmpty());
     }
 
     /**

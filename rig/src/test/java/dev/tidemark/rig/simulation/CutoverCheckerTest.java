@@ -14,6 +14,7 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -66,17 +67,32 @@ class CutoverCheckerTest {
     }
 
     @Test
-    void acceptsACutoverOnlyAtTheFirstTickAfterTheDeletionOfAnotherIndex() {
+    void acceptsACutoverOnlyAtTheFirstTickAfterTheDeletionOfAServedIndex() {
+        Tick previous = commitCutoverWithAnotherIndex();
+        Tick deletionTick = commitActiveGeneration(2, 2);
+        Tick laterTick = commitActiveGeneration(2, 2);
+
+        checker.recordHeldTick("eu", new ShardId(2, 1, 0), previous);
+        assertThatNoException().isThrownBy(() -> checkPoint(previous, deletionTick));
+        assertThatThrownBy(() -> checkPoint(previous, laterTick)).hasMessageContaining(VIOLATION);
+    }
+
+    @Test
+    void reportsACutoverAtTheDeletionOfAnIndexThatHasHeldNoTick() {
+        Tick previous = commitCutoverWithAnotherIndex();
+        Tick deletionTick = commitActiveGeneration(2, 2);
+
+        assertThatThrownBy(() -> checkPoint(previous, deletionTick)).hasMessageContaining(VIOLATION);
+    }
+
+    /** Returns the tick before the cutover. The other index has the id 2. */
+    private Tick commitCutoverWithAnotherIndex() {
         Generation generation =
                 new Generation(1, 2, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of());
         IndexMetadata other = new IndexMetadata(2, "shops", List.of(generation), Map.of("eu", 1), null);
         Tick previous = commitActiveGeneration(1, 1, other);
         commitActiveGeneration(2, 2, other);
-        Tick deletionTick = commitActiveGeneration(2, 2);
-        Tick laterTick = commitActiveGeneration(2, 2);
-
-        assertThatNoException().isThrownBy(() -> checkPoint(previous, deletionTick));
-        assertThatThrownBy(() -> checkPoint(previous, laterTick)).hasMessageContaining(VIOLATION);
+        return previous;
     }
 
     private void checkFirstPoint(Tick point) {
