@@ -642,3 +642,26 @@ An independent model read them.
 | `resume-writes` in the two other scripts | The same assertions. But `operator_export_after_lost_majority` thereby avoids the documented load during a hold, which [failed](bugs/467-load-awaits-region-without-read-point.md). |
 | The simulated operator releases one hold for each re-seed | Stricter than releasing every hold. A re-seed that begins none still releases one later hold of any cause. |
 | `LoadRetryTest` answers the health request | As strict: the sequences and assertions are unchanged. That request always succeeds, so its retry is not tested. |
+
+## Attribute updates, access paths, log regions and zones
+
+An independent model read the changes since `e793b852` that are named here. It did not read new tests, or those of the merge policy and the codecs.
+
+| change | verdict |
+| --- | --- |
+| `CutoverChecker` accepts a cutover at the tick of another index's deletion | The old checker was wrong: the architecture of 0.3.0 states that rule. **The new one was too lenient,** because it accepted any index of the catalog, while the selector needs one with a replica. The reader added that the region must have held a tick of it. It still does not check that the replica is live. `docs/guarantees.md` does not say that a deletion counts as an advance. |
+| `ReplicaScoresTest`'s fixture writes the new format first (`4aa22fe0`) | As strict: it still asserts that both formats are present. The order is the reverse of an upgrade's, and a shard has two segments on disk instead of several. |
+| The controls of the two `operator_min_watermark_*` scripts | Stricter: a needless hold now fails their write. Read, not run. |
+| `RebuildRecoveryTest.copyKeepsItsFilesWhileItsPeerRestarts` | As strict while the peer is down. **Weaker afterwards,** with reason: the copy may backfill a gap, but no node may start from position 0. It does not assert that a gap exists. |
+| `SegmentCacheTest` is replaced by `AccessPathsTest` | Leases and eviction are covered. **No test there warms another generation:** every segment has generation 1. |
+| `ExecutorEquivalenceTest` | Stricter: sources and nested buckets are now compared with the exhaustive search. |
+| The gateway's `SearchFixture` forces all paths | The same assertions. Searches without paths now rest on `ExecutorEquivalenceTest` and on fixtures with a cache ratio of 0. |
+| `AggregationCacheTest` | Broader. One tick replaces 200 documents, where three did. |
+| `SearchParametersTest`, `TermExpansionsTest`, `LuceneWriterTest` | As strict. What they dropped concerned the deleted cache. |
+| `BufferedIndexTest` moved into `FlushScheduleTest` | The same rule. The test now ends the flush itself, so it would miss a writer that never does. |
+| `StoreModelTest`, `DocumentStoreTest`, `DocumentCodecTest`, `ShadowLeaderTest`, `SourceMergerTest` | As strict, or stricter. |
+| `FeedReplayTest`, `WriteRulesTest`, `PartialUpdateTest` | The same expected sources, read through the product's own patch code. |
+| The simulation's `WriteChecker`, and the audit | Stricter: both check sums of increments. Every seed's run has changed, so one that once found a bug may no longer reach it. |
+| The consensus and channel tests | As strict. Only constructors and fixtures changed. |
+
+The reader's change of `CutoverChecker` has had no second reader.

@@ -134,6 +134,7 @@ final class LeaderMaintenance {
                                     : Set.of();
                             inactiveNodeTerm = led.hasEnded() ? 0 : round.findHighestInactiveTerm(member.getIdentity());
                             lastRound = new LeaderRound(round, System.nanoTime());
+                            SpareFence.sendFences(context, round);
                             failoverDelayed = followerLag.pollFailoverDelayed(
                                     context.node().name(), logNodes.size(), round);
                             if (isChangePending) {

@@ -203,6 +203,10 @@ final class LogRecovery {
             }
         } else if (promises != null) {
             warnPeriodically("cannot vote before a majority of " + memberNodes + " answers with a usable log");
+        } else if (complete && mayBeRolledBack && floors == null && !forced && !hasTopologyMajority(round)) {
+            warnPeriodically(
+                    "cannot vote before a majority of " + context.getTopology().listLogNodes()
+                            + " answers, because its disk may be older than their admission. Start them, or see the option --force-recovery");
         } else if (complete) {
             acceptCompleteRound(answers, mayBeRolledBack);
         } else if (floors != null) {
@@ -219,6 +223,12 @@ final class LogRecovery {
                     "cannot vote before " + unresponsiveNodes + " answer, because its disk may be old. Start or"
                             + " replace them, or see the option --force-recovery");
         }
+    }
+
+    /** Old disks may agree on a configuration whose members have since left the group, and would elect a second leader. */
+    private boolean hasTopologyMajority(StatusRound round) {
+        List<String> logNodes = context.getTopology().listLogNodes();
+        return 2 * round.listUnresponsiveNodes(logNodes).size() < logNodes.size();
     }
 
     private static long countAnswers(List<MemberStatus> answers, List<String> nodes) {

@@ -120,6 +120,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 .startServing(context.endpoint());
         context.endpoint()
                 .onRequest(ReadCommittedEntries.class, log.uploadLoop, (_, request) -> log.readEntries(request));
+        context.endpoint()
+                .onMessage(
+                        SpareFence.class,
+                        log.statusLoop,
+                        (_, fence) -> log.supervisor
+                                .findMember()
+                                .ifPresent(member -> fence.maybeExcludeMember(member, context.getTopology())));
         log.registerGauges(context.metrics());
         log.supervisorLoop.execute(log.supervisor::startSupervision);
         // The supervisor's loop uses the disk, so it can hang with it.

@@ -238,15 +238,76 @@ class LogMembershipTest {
         }
     }
 
+    @Test
+    void electsNoLeaderAmongSparesWithLogsFromBeforeTheMove(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            List<String> spares = cluster.getTopology().listLogNodes();
+            publishTopology(cluster, 1, moveLogAndRollBackSpares(cluster));
+            await().during(Duration.ofSeconds(5))
+                    .atMost(Duration.ofSeconds(12))
+                    .until(() -> spares.stream()
+                            .allMatch(spare -> cluster.getStatus(spare).activity() == MemberStatus.Activity.INACTIVE));
+
+            cluster.healPartition();
+            publishTopology(cluster, 2);
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void fencesSparesWithLogsAndTopologiesFromBeforeTheMove(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            Topology original = cluster.getTopology();
+            moveLogAndRollBackSpares(cluster);
+            List<Node> spares =
+                    original.listLogNodes().stream().map(cluster::getNode).toList();
+            spares.forEach(spare -> publishTopology(spare, 1, original));
+            await().until(() -> spares.stream().anyMatch(spare -> spare.state().ledTerm != 0));
+
+            cluster.healPartition();
+            LogCluster.assertRemainsTrue(() -> spares.stream().allMatch(spare -> spare.state().ledTerm == 0));
+            original.listLogNodes().forEach(cluster::killNode);
+            cluster.assertConverged();
+        }
+    }
+
+    /** Moves the log to three new nodes, restarts the old ones cut off and with earlier disks, and returns the new topology. */
+    private static Topology moveLogAndRollBackSpares(LogCluster cluster) throws IOException {
+        List<String> spares = cluster.getTopology().listLogNodes();
+        cluster.startAll();
+        cluster.assertConverged();
+        cluster.killAll();
+        for (int i = 0; i < spares.size(); i++) {
+            cluster.copyDisk(spares.get(i), "old-" + spares.get(i));
+            cluster.addNodeSpec("log" + (spares.size() + i));
+        }
+        cluster.startAll();
+        Topology moved = cluster.getTopology().withLogMembership(new LogMembership(spares, null));
+        publishTopology(cluster, 1, moved);
+        await().until(() ->
+                spares.stream().allMatch(spare -> cluster.findMember(spare).isEmpty()));
+        cluster.writeValues(10, 8);
+
+        cluster.separateNodes(Set.copyOf(moved.listLogNodes()));
+        for (String spare : spares) {
+            cluster.killNode(spare);
+            cluster.copyDisk("old-" + spare, spare);
+            cluster.startNode(spare);
+        }
+        return moved;
+    }
+
     private static void publishTopology(LogCluster cluster, long seqNo) {
         publishTopology(cluster, seqNo, cluster.getTopology());
     }
 
     private static void publishTopology(LogCluster cluster, long seqNo, Topology topology) {
-        for (Node node : cluster.listNodes()) {
-            node.context()
-                    .membership()
-                    .observeCatalog(Catalog.create(seqNo, History.EMPTY, topology, List.of(), Settings.DEFAULTS));
-        }
+        cluster.listNodes().forEach(node -> publishTopology(node, seqNo, topology));
+    }
+
+    private static void publishTopology(Node node, long seqNo, Topology topology) {
+        node.context()
+                .membership()
+                .observeCatalog(Catalog.create(seqNo, History.EMPTY, topology, List.of(), Settings.DEFAULTS));
     }
 }
