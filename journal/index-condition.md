@@ -26,3 +26,14 @@ document of another index.
 ## Cost
 Between the first cutover and its own, a region refuses every delete by query of the index, for as long as a manual cutover lasts. A region that has switched accepts it.
 Home computes one digest for each condition and catalog. Nothing was measured.
+
+## Later writes to a match
+With a strict `if_seq_no`, a view counter made a popular listing survive every `_delete_by_query`. A write by query now adds a `QueryMatch` to that condition: the query's fields, and the
+epoch of the match. Home passes the write if the document's last put is no later than the match, and its patch has only attributes that the query does not read. A node of 0.3.0 drops the addition, and stays strict.
+
+| option | why not |
+| --- | --- |
+| Evaluate the query at home | The leader would need each generation's analysis and a Lucene index per match. |
+| Take the fields from the compiled query | Each custom query would have to report them, and an omission would delete a non-match. `QueryFields` lists the known clauses, and any other reads everything. |
+| Compare only `contentSeqNo` | A region may have matched a put that a restored home has lost. An increment after the restore would put that position inside the range, so the epochs must agree too. |
+| A `seq_no` per field of the patch | It would end the false conflict after an earlier change of a field that the query reads, but each update record would grow. Not tried. |
