@@ -9,6 +9,7 @@ import dev.tidemark.channel.client.RelayChannelClient;
 import dev.tidemark.channel.readpoint.RelayObserver;
 import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.channel.source.HomeChannel;
+import dev.tidemark.channel.stream.SendRateMonitor.SendRateProbe;
 import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.ApiException;
@@ -112,6 +113,7 @@ public final class SimulatedChannel {
         return switch (payload) {
             case Frame frame -> frame.batch().payload().length;
             case TimedChunk timed -> timed.chunk().payload().length;
+            case SendRateProbe probe -> probe.padding().length;
             default -> 0;
         };
     }

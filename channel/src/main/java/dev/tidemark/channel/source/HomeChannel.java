@@ -8,8 +8,10 @@ import dev.tidemark.channel.log.StartPoint;
 import dev.tidemark.channel.stream.HoleRepair;
 import dev.tidemark.channel.stream.PeerMonitor;
 import dev.tidemark.channel.stream.Publisher;
+import dev.tidemark.channel.stream.SendRateMonitor;
 import dev.tidemark.channel.stream.Subscriber;
 import dev.tidemark.channel.stream.Upstream;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Batch;
@@ -20,6 +22,7 @@ import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +42,7 @@ public final class HomeChannel implements AutoCloseable {
     private final Subscriber subscriber;
     private final HoleRepair repair;
     private final PeerMonitor peerMonitor;
+    private final SendRateMonitor sendRateMonitor;
     private final List<EventLoop.Timer> timers;
     private final Runnable onClose;
     private final History recoveredHistory;
@@ -61,12 +65,13 @@ public final class HomeChannel implements AutoCloseable {
         recoveredSeqNo = headSeqNo;
         recoveredHistory = log.getHistory();
         peerMonitor = new PeerMonitor(context);
+        sendRateMonitor = new SendRateMonitor(context);
         publisher = new Publisher(
                 context,
                 log,
                 () -> Upstream.ofLogNode(leader)
                         .withLogRegion(context.node().region())
-                        .withSlowPeers(peerMonitor.listSlowPeers()));
+                        .withSlowPeers(listSlowNodes()));
         subscriber = new Subscriber(context);
         repair = new HoleRepair(log, subscriber);
         PacedBackfillRequest.registerSource(context);
@@ -161,6 +166,17 @@ public final class HomeChannel implements AutoCloseable {
         List<String> peers = listPeerNodes();
         peerMonitor.comparePeers(subscriber.listKnownSources(peers, Role.LOG), log.getHeadSeqNo());
         subscriber.pollSources(peers, Role.LOG, 0);
+        if (publisher.hasLaggingRelay() && log.getCheckpoint().catalog().supports(ClusterVersion.V0_4)) {
+            sendRateMonitor.checkSendRate(publisher.getPeakBytesPerSecond());
+        }
+    }
+
+    private List<String> listSlowNodes() {
+        List<String> slowNodes = new ArrayList<>(peerMonitor.listSlowPeers());
+        if (sendRateMonitor.isSlow()) {
+            slowNodes.add(context.node().name());
+        }
+        return slowNodes;
     }
 
     private List<String> listPeerNodes() {

@@ -140,6 +140,11 @@ final class FrameSender {
                 : unacknowledged.firstEntry().getValue().batch().firstSeqNo() - 1;
     }
 
+    /** Returns {@link Long#MAX_VALUE} before the first acknowledgement. */
+    long getMinRoundTripNanos() {
+        return minRoundTripNanos;
+    }
+
     /** Records that the subscription has reached the head of the log. */
     void endBacklog() {
         if (pacer != null && partialBatch == null) {

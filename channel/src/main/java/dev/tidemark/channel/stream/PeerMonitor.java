@@ -27,8 +27,8 @@ public final class PeerMonitor {
     }
 
     /**
-     * Returns the nodes that a majority of a group of {@code groupSize} reports, unless those are all. One report proves nothing, because its sender may be
-     * the slow node. {@code ownReport} is empty unless the caller is a member.
+     * Returns the nodes that a majority of a group of {@code groupSize} reports, or that report themselves, unless those are all. One peer's report proves
+     * nothing, because its sender may be the slow node. {@code ownReport} is empty unless the caller is a member.
      */
     public static List<String> findSlowNodes(List<Source> members, List<String> ownReport, int groupSize) {
         List<String> reported = Stream.concat(
@@ -37,7 +37,13 @@ public final class PeerMonitor {
                 .toList();
         List<String> slowNodes = reported.stream()
                 .distinct()
-                .filter(node -> Collections.frequency(reported, node) > groupSize / 2)
+                .filter(node -> Collections.frequency(reported, node) > groupSize / 2
+                        || members.stream()
+                                .anyMatch(member -> member.address().node().equals(node)
+                                        && member.status()
+                                                .upstream()
+                                                .slowPeers()
+                                                .contains(node)))
                 .toList();
         return slowNodes.size() < groupSize ? slowNodes : List.of();
     }

@@ -4,6 +4,7 @@ import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.channel.log.StartPoint;
+import dev.tidemark.channel.stream.SendRateMonitor.SendRateProbe;
 import dev.tidemark.channel.stream.StreamMessages.Credit;
 import dev.tidemark.channel.stream.StreamMessages.EndReason;
 import dev.tidemark.channel.stream.StreamMessages.Refusal;
@@ -16,6 +17,8 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.settings.LivenessTimeouts;
+import dev.tidemark.transport.Acknowledgement;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
@@ -67,6 +70,7 @@ public final class Publisher implements AutoCloseable {
     private final DecodedLog decodedLog;
     private final VoterPriority voterPriority;
     private final LogRate logRate = new LogRate();
+    private final HeadTimeline headTimeline = new HeadTimeline();
     private final Counter retransmitCounter;
     private final List<EventLoop.Timer> timers;
     private final LogBackoff backlogBackoff = new LogBackoff();
@@ -99,6 +103,8 @@ public final class Publisher implements AutoCloseable {
         endpoint.onMessage(Credit.class, loop, this::handleCredit);
         endpoint.onMessage(Unsubscribe.class, loop, (_, message) -> subscriptions.remove(message.subscriptionId()));
         endpoint.onMessage(SourceQuery.class, loop, this::handleQuery);
+        endpoint.onRequest(
+                SendRateProbe.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(new Acknowledgement()));
         endpoint.onRequest(ReplayRequest.class, loop, (_, request) -> request.readPage(log));
         endpoint.onRequest(
                 StartPointRequest.class,
@@ -131,6 +137,23 @@ public final class Publisher implements AutoCloseable {
     /** Returns whether the log has recently grown so fast that a second copy might not fit a WAN link. */
     public boolean isBusy() {
         return logRate.getPeakBytesPerSecond() >= BUSY_BYTES_PER_SECOND / 2;
+    }
+
+    public long getPeakBytesPerSecond() {
+        return logRate.getPeakBytesPerSecond();
+    }
+
+    /** Returns whether a relay's stream is more than {@link LivenessTimeouts#MAX_SOURCE_LAG} behind, beyond its round trip. */
+    public boolean hasLaggingRelay() {
+        long maxLagNanos = context.loop().scaleTimeout(LivenessTimeouts.MAX_SOURCE_LAG.toNanos());
+        return subscriptions.values().stream()
+                .anyMatch(open -> open.subscriber().role() == Role.RELAY && getLagNanos(open.sender()) > maxLagNanos);
+    }
+
+    private long getLagNanos(FrameSender sender) {
+        return headTimeline.getLagNanos(
+                        sender.getAcknowledgedSeqNo(), context.loop().getNanoTime())
+                - sender.getMinRoundTripNanos();
     }
 
     /** Moves the head of the log past a gap. Subscriptions end when they reach the hole. */
@@ -224,6 +247,7 @@ public final class Publisher implements AutoCloseable {
     private void serveSubscriptions() {
         decodedLog.releaseFrames();
         long nowNanos = context.loop().getNanoTime();
+        headTimeline.addSample(log.getHeadSeqNo(), nowNanos);
         boolean flushDue = nowNanos - lastFlushNanos >= PARTIAL_FRAME_INTERVAL_NANOS
                 || logRate.getSustainedBytesPerSecond() >= BUSY_BYTES_PER_SECOND;
         lastFlushNanos = flushDue ? nowNanos : lastFlushNanos;

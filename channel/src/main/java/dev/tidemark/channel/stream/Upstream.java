@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param roundTripNanos the sum of the round trips along {@code path}
  * @param reachableSeqNo the highest position of the sources from which a relay could pull that copy, or 0
  * @param registerEmpty always true, so that a relay of release 0.3.0 does not assume that the source's disk is current
- * @param slowPeers the members of the source's group that it finds slow, as in {@link PeerMonitor}; release 0.3.0 omits it
+ * @param slowPeers the members of the source's group that it finds slow, as in {@link PeerMonitor} and {@link SendRateMonitor}; release 0.3.0 omits it
  * @param logRegion the region of the log node, if known
  */
 public record Upstream(

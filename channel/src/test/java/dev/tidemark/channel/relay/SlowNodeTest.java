@@ -1,7 +1,6 @@
 package dev.tidemark.channel.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.CheckedShard;
 import dev.tidemark.channel.LagRecorder;
@@ -12,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The lag of a busy stream of 24 Mbit/s beside one slow or failed node, with a round trip of 250 ms between regions. At
@@ -49,6 +49,7 @@ class SlowNodeTest {
         "home-1, DISK",
         "home-1, CPU",
         "home-1, DELAY",
+        "home-1, HALF_SEND_RATE",
         "eu-1, DISK",
         "eu-1, CPU",
         "eu-1, DELAY",
@@ -91,11 +92,22 @@ class SlowNodeTest {
         assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(750));
     }
 
-    /** An expected failure (bug 304). Once it passes, move its case to {@link #boundsTheLagBesideASlowNode}. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 20})
+    void leavesALogNodeThatOnlySendsSlowly(int megabits) {
+        channel.network.limitSendRate("home-1", megabits);
+        runWrites(Duration.ofSeconds(15));
+
+        assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(1_800));
+    }
+
     @Test
-    void leavesALogNodeThatOnlySendsSlowly() {
-        assertThatThrownBy(() -> boundsTheLagBesideASlowNode("home-1", Slowdown.HALF_SEND_RATE))
-                .isInstanceOf(AssertionError.class);
+    void keepsALogNodeWithALateStreamAndOneSlowProbeReceiver() {
+        slowDownNode("home-2", Slowdown.LOW_BANDWIDTH);
+        channel.setFrameDelay("home-1", Duration.ofMillis(700));
+        channel.simulation.addInvariant(() -> assertThat(listParents()).containsExactly("home-1", "eu-1", "eu-1"));
+
+        runWrites(Duration.ofSeconds(5));
     }
 
     @Test
