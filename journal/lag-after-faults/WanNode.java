@@ -129,7 +129,7 @@ public final class WanNode implements RelayObserver {
     }
 
     @Override
-    public long getReplayFloorSeqNo() {
+    public long getMinRetainedSeqNo() {
         return Long.MAX_VALUE;
     }
 }

@@ -3,7 +3,7 @@
 Usage: wan-link.py CLASS_PATH LOG_PREFIX SECOND:EVENT...
 An event is kill or pause (of the leader), kill-relay or pause-relay (of the first relay), rate=MEGABITS, leader-rate=MEGABITS,
 jitter=MILLISECONDS, loss=PERCENT, cut=1, cut=0 or end. The lag is that of the last relay. The link has a round trip of
-250 ms. Busy log nodes get equal shares of it, and each has a queue that drops packets beyond 50 ms.
+250 ms. Busy log nodes get equal shares of it, and each has a queue that drops packets beyond 50 ms. MTU applies to the link alone.
 """
 import ctypes
 import fcntl
@@ -30,8 +30,12 @@ def enter_namespace(index: int) -> int:
         raise OSError("unshare(CLONE_NEWNET) failed")
     device = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", b"wan", TUN_WITHOUT_HEADER))
-    subprocess.run(f"ip link set wan mtu {os.environ.get('MTU', 60000)} up && ip address add 192.0.2.{index + 1}/32 dev wan"
+    subprocess.run(f"ip link set wan mtu 60000 up && ip address add 192.0.2.{index + 1}/32 dev wan"
                    " && ip route add 192.0.2.0/24 dev wan congctl bbr", shell=True, check=True)
+    for other_index in range(len(NAMES)):
+        if (other_index < RELAY_INDEX) != (index < RELAY_INDEX):
+            subprocess.run(["ip", "route", "add", f"192.0.2.{other_index + 1}", "dev", "wan", "congctl", "bbr",
+                            "mtu", os.environ.get("MTU", "60000")], check=True)
     return device
 
 
@@ -108,7 +112,7 @@ def run_experiment(class_path: str, log_prefix: str, *arguments: str) -> None:
     with tempfile.TemporaryDirectory() as directory:
         command = ["java", "-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", class_path, "WanNode"]
         subprocess.run([*command, "certificates", "0", "0", directory], check=True)
-        start = time.monotonic() + 6
+        start = time.monotonic() + 12
         options = [str(int(start * 1e9)), str(election_seconds), directory, os.environ.get("LIVE_MEGABITS", "82")]
         try:
             for index, name in enumerate(NAMES):

@@ -10,6 +10,7 @@ import dev.tidemark.channel.readpoint.RelayObserver;
 import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.channel.stream.SendRateMonitor.SendRateProbe;
+import dev.tidemark.channel.stream.StreamMessages.BlockSymbol;
 import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.ApiException;
@@ -114,6 +115,7 @@ public final class SimulatedChannel {
             case Frame frame -> frame.batch().payload().length;
             case TimedChunk timed -> timed.chunk().payload().length;
             case SendRateProbe probe -> probe.padding().length;
+            case BlockSymbol symbol -> symbol.data().length;
             default -> 0;
         };
     }

@@ -158,7 +158,8 @@ public final class ShapedLink {
 
     private Deque<Transfer> selectConnection(String host, String destination, Lane lane) {
         String name = host + " " + destination + " " + lane;
-        int stripe = lane == Lane.CONTROL ? 0 : stripeCounters.merge(name, 1, Integer::sum) % STRIPE_COUNT;
+        int stripeCount = lane == Lane.CODED ? Lane.CODED_CONNECTION_COUNT : STRIPE_COUNT;
+        int stripe = lane == Lane.CONTROL ? 0 : stripeCounters.merge(name, 1, Integer::sum) % stripeCount;
         return connections.computeIfAbsent(name + stripe, _ -> new ArrayDeque<>());
     }
 

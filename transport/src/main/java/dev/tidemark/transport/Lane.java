@@ -9,5 +9,10 @@ public enum Lane {
     /** Channel batches. Striped over several connections between regions. */
     LIVE,
     /** Backfill chunks and file copies. Striped over several connections between regions. */
-    BULK
+    BULK,
+    /** Erasure-coded channel batches on a lossy link. Striped over so many connections that a lost packet delays few messages. Release 0.3.0 refuses it. */
+    CODED;
+
+    /** See journal/packet-loss.md. */
+    public static final int CODED_CONNECTION_COUNT = 64;
 }

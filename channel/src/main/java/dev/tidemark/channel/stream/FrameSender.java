@@ -11,6 +11,7 @@ import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Delivers one subscription's frames reliably. A frame is lost once a message sent sufficiently later has arrived
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * that it retains. Confined to the event loop.
  */
 final class FrameSender {
+    private static final Logger LOG = LoggerFactory.getLogger(FrameSender.class);
     private static final long TAIL_PROBE_NANOS = Duration.ofMillis(15).toNanos();
 
     private static final long LOCAL_REORDER_NANOS = Duration.ofMillis(3).toNanos();
@@ -61,6 +65,13 @@ final class FrameSender {
 
     private final NavigableMap<Long, Frame> unacknowledged = new TreeMap<>();
 
+    private final ParityPolicy parityPolicy;
+
+    /** The unacknowledged frames that wait for their block to fill. */
+    private final List<Frame> blockFrames = new ArrayList<>();
+
+    private long blockBytes;
+
     /** The batch of which only the first {@code fragmentOffset} bytes have been sent. */
     private @Nullable Batch partialBatch;
 
@@ -78,6 +89,7 @@ final class FrameSender {
 
     private long lastReceivedNanos;
     private long newestEchoNanos;
+    private long echoQueueNanos;
 
     FrameSender(
             RoleContext context,
@@ -101,6 +113,7 @@ final class FrameSender {
         this.pacer = context.isInRegion(subscriber.node())
                 ? null
                 : new SendPacer(logRate, request.afterSeqNo(), lastReceivedNanos);
+        this.parityPolicy = new ParityPolicy(lastReceivedNanos);
         this.maxFrameBytes = pacer != null ? MAX_WAN_FRAME_BYTES : Integer.MAX_VALUE;
     }
 
@@ -140,9 +153,9 @@ final class FrameSender {
                 : unacknowledged.firstEntry().getValue().batch().firstSeqNo() - 1;
     }
 
-    /** Returns {@link Long#MAX_VALUE} before the first acknowledgement. */
-    long getMinRoundTripNanos() {
-        return minRoundTripNanos;
+    /** Returns how long the first unacknowledged record has waited beyond a round trip. It is negative before the first acknowledgement. */
+    long getLagNanos(HeadTimeline timeline) {
+        return timeline.getLagNanos(getAcknowledgedSeqNo(), context.loop().getNanoTime()) - minRoundTripNanos;
     }
 
     /** Records that the subscription has reached the head of the log. */
@@ -200,12 +213,65 @@ final class FrameSender {
         sentBytes += bytes;
         retransmitBudgetBytes =
                 Math.min(MAX_RETRANSMIT_BUDGET_BYTES, retransmitBudgetBytes + (long) (bytes * RETRANSMIT_RATIO));
-        sendFrame(frameCount++, fragment, offset, totalBytes - fragmentOffset);
+        Frame frame =
+                recordFrame(new Frame(subscriptionId, frameCount++, 0, fragment, offset, totalBytes - fragmentOffset));
+        if (pacer != null) {
+            pacer.chargeBytes(bytes);
+        }
+        // The pacer sends a backlog at the link's rate, which leaves no capacity for parity.
+        if (pacer == null
+                || !parityPolicy.shouldEncode(lastSentNanos)
+                || pacer.isBacklogged(lastSentNanos)) {
+            flushBlock();
+            context.endpoint().send(subscriber, Lane.LIVE, frame);
+            return;
+        }
+        blockFrames.add(frame);
+        blockBytes += bytes;
+        // Records are invisible until their tick, so waiting for it adds no lag.
+        if (blockBytes >= BlockCodec.FULL_BLOCK_BYTES || (batch.tick() != null && partialBatch == null)) {
+            flushBlock();
+        }
+    }
+
+    private void flushBlock() {
+        if (!blockFrames.isEmpty()) {
+            blockFrames.replaceAll(this::recordFrame);
+            BlockCodec.encodeBlock(blockFrames)
+                    .forEach(symbol -> context.endpoint().send(subscriber, Lane.CODED, symbol));
+            blockFrames.clear();
+            blockBytes = 0;
+        }
+    }
+
+    /** Turns parity on or off. */
+    void updateParity(HeadTimeline timeline, long headSeqNo) {
+        if (pacer == null) {
+            return;
+        }
+        // The lag at the last acknowledgement's departure, which losses in the reverse direction do not raise.
+        long lagNanos = timeline.getLagNanos(getAcknowledgedSeqNo(), newestEchoNanos) + echoQueueNanos;
+        if (!parityPolicy.updateState(lagNanos, context.loop().getNanoTime())) {
+            return;
+        }
+        switch (parityPolicy.getState()) {
+            // The first message on a lane opens all its connections.
+            case CONNECTING -> sendHeartbeat(Lane.CODED, headSeqNo);
+            case ACTIVE ->
+                LOG.info("the link to node {} loses packets; sending parity while that lasts", subscriber.node());
+            case SUSPENDED -> LOG.info("the stream to node {} lags; suspending its parity", subscriber.node());
+            case OFF, OBSERVING -> {}
+        }
     }
 
     void sendHeartbeat(long headSeqNo) {
+        sendHeartbeat(Lane.LIVE, headSeqNo);
+    }
+
+    private void sendHeartbeat(Lane lane, long headSeqNo) {
+        flushBlock();
         lastSentNanos = context.loop().getNanoTime();
-        context.endpoint().send(subscriber, Lane.LIVE, new StreamHeartbeat(subscriptionId, lastSentNanos, headSeqNo));
+        context.endpoint().send(subscriber, lane, new StreamHeartbeat(subscriptionId, lastSentNanos, headSeqNo));
     }
 
     void sendHeartbeatIfDue(long headSeqNo) {
@@ -244,6 +310,7 @@ final class FrameSender {
         lastReceivedNanos = context.loop().getNanoTime();
         creditBytes = Math.max(creditBytes, credit.creditBytes());
         receivedBytes = Math.max(receivedBytes, credit.receivedBytes());
+        parityPolicy.recordLateMessages(credit.lateMessageCount(), lastReceivedNanos);
 
         BitSet buffered = BitSet.valueOf(credit.bufferedFrames());
         unacknowledged
@@ -259,6 +326,7 @@ final class FrameSender {
                 });
         if (credit.echoNanos() - newestEchoNanos > 0) {
             newestEchoNanos = credit.echoNanos();
+            echoQueueNanos = credit.echoQueueNanos();
             roundTripNanos = lastReceivedNanos - newestEchoNanos;
             minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
             if (pacer != null) {
@@ -297,17 +365,25 @@ final class FrameSender {
                 continue;
             }
             retransmitCounter.increment();
-            sendFrame(frame.frameNumber(), frame.batch(), frame.offsetBytes(), frame.remainingBytes());
+            flushBlock();
+            if (pacer != null) {
+                pacer.chargeBytes(StreamMessages.getCreditBytes(frame.batch()));
+            }
+            context.endpoint().send(subscriber, Lane.LIVE, recordFrame(frame));
         }
     }
 
-    private void sendFrame(long frameNumber, Batch batch, int offsetBytes, int remainingBytes) {
+    /** Returns {@code frame} with the current time, and retains it until it is acknowledged. */
+    private Frame recordFrame(Frame frame) {
         lastSentNanos = context.loop().getNanoTime();
-        Frame frame = new Frame(subscriptionId, frameNumber, lastSentNanos, batch, offsetBytes, remainingBytes);
-        unacknowledged.put(frameNumber, frame);
-        if (pacer != null) {
-            pacer.chargeBytes(StreamMessages.getCreditBytes(batch));
-        }
-        context.endpoint().send(subscriber, Lane.LIVE, frame);
+        Frame stamped = new Frame(
+                subscriptionId,
+                frame.frameNumber(),
+                lastSentNanos,
+                frame.batch(),
+                frame.offsetBytes(),
+                frame.remainingBytes());
+        unacknowledged.put(stamped.frameNumber(), stamped);
+        return stamped;
     }
 }

@@ -22,6 +22,6 @@ final class HeadTimeline {
     /** Returns the time since the first retained sample beyond {@code seqNo}, or 0 without one. */
     long getLagNanos(long seqNo, long nowNanos) {
         Map.Entry<Long, Long> next = nanosBySeqNo.higherEntry(seqNo);
-        return next == null ? 0 : nowNanos - next.getValue();
+        return next == null ? 0 : Math.max(0, nowNanos - next.getValue());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.channel.stream;
 
+import dev.tidemark.channel.stream.StreamMessages.BlockSymbol;
 import dev.tidemark.channel.stream.StreamMessages.Credit;
 import dev.tidemark.channel.stream.StreamMessages.EndReason;
 import dev.tidemark.channel.stream.StreamMessages.Frame;
@@ -13,6 +14,7 @@ import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
+import java.util.List;
 
 /** The receiving end of one subscription to one source. Confined to the event loop. */
 public final class InboundStream {
@@ -22,6 +24,9 @@ public final class InboundStream {
 
     /** A queue or a lost packet delays a message by more than this. */
     private static final long MAX_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+
+    /** A message counts as late if one that was sent this much later has overtaken it. A queue delays all connections alike. */
+    private static final long LATE_MESSAGE_NANOS = Duration.ofMillis(100).toNanos();
 
     /** Consumes a stream. It may close the stream in any callback. */
     public interface Sink {
@@ -45,12 +50,15 @@ public final class InboundStream {
     private final ReorderBuffer reorderBuffer = new ReorderBuffer();
     private final BatchAssembler assembler = new BatchAssembler();
     private final RunningMinimum baseDelay = new RunningMinimum();
+    private final BlockCodec blockCodec = new BlockCodec();
     private History history;
+    private long lateMessageCount;
     private long deliveredSeqNo;
     private long deliveredBytes;
     private long receivedBytes;
     private long acknowledgedBytes;
     private long echoNanos;
+    private long echoQueueNanos;
     private long lastCreditNanos;
     private long lastReceivedNanos;
     private long congestionEndNanos;
@@ -123,6 +131,16 @@ public final class InboundStream {
 
     void handleFrame(Frame frame) {
         recordArrival(frame.sentNanos(), frame.batch().payload().length);
+        acceptFrame(frame);
+    }
+
+    /** Returns the frames that {@code symbol} completes, for {@link #acceptFrame}. */
+    List<Frame> handleSymbol(BlockSymbol symbol) {
+        recordArrival(symbol.block().sentNanos(), symbol.data().length);
+        return blockCodec.addSymbol(symbol, reorderBuffer.getNextFrameNumber());
+    }
+
+    void acceptFrame(Frame frame) {
         lastFrameNanos = lastReceivedNanos;
         boolean wasIncomplete = !reorderBuffer.isEmpty();
         if (reorderBuffer.addFrame(frame)) {
@@ -165,11 +183,14 @@ public final class InboundStream {
     private void recordArrival(long sentNanos, long payloadBytes) {
         if (!established || sentNanos - echoNanos > 0) {
             echoNanos = sentNanos;
+        } else if (echoNanos - sentNanos > context.loop().scaleTimeout(LATE_MESSAGE_NANOS)) {
+            lateMessageCount++;
         }
         established = true;
         lastReceivedNanos = context.loop().getNanoTime();
         long delayNanos = lastReceivedNanos - sentNanos;
         queueDelayNanos = delayNanos - baseDelay.addSample(delayNanos, lastReceivedNanos);
+        echoQueueNanos = sentNanos == echoNanos ? queueDelayNanos : echoQueueNanos;
         if (queueDelayNanos > context.loop().scaleTimeout(MAX_DELAY_NANOS)) {
             congestionEndNanos = lastReceivedNanos + LivenessTimeouts.STREAM_TIMEOUT.toNanos();
         }
@@ -188,7 +209,9 @@ public final class InboundStream {
                 reorderBuffer.encodeBufferedFrames(),
                 receivedBytes,
                 deliveredBytes + sink.getAvailableBytes(),
-                echoNanos);
+                echoNanos,
+                lateMessageCount,
+                echoQueueNanos);
         context.endpoint().send(source, Lane.CONTROL, credit);
     }
 }

@@ -147,13 +147,8 @@ public final class Publisher implements AutoCloseable {
     public boolean hasLaggingRelay() {
         long maxLagNanos = context.loop().scaleTimeout(LivenessTimeouts.MAX_SOURCE_LAG.toNanos());
         return subscriptions.values().stream()
-                .anyMatch(open -> open.subscriber().role() == Role.RELAY && getLagNanos(open.sender()) > maxLagNanos);
-    }
-
-    private long getLagNanos(FrameSender sender) {
-        return headTimeline.getLagNanos(
-                        sender.getAcknowledgedSeqNo(), context.loop().getNanoTime())
-                - sender.getMinRoundTripNanos();
+                .anyMatch(open -> open.subscriber().role() == Role.RELAY
+                        && open.sender().getLagNanos(headTimeline) > maxLagNanos);
     }
 
     /** Moves the head of the log past a gap. Subscriptions end when they reach the hole. */
@@ -268,6 +263,7 @@ public final class Publisher implements AutoCloseable {
                 if (flushDue) {
                     subscription.cursor().flushBuffer(sender);
                 }
+                sender.updateParity(headTimeline, log.getHeadSeqNo());
                 sender.sendHeartbeatIfDue(log.getHeadSeqNo());
             }
         }

@@ -55,6 +55,12 @@ public final class StreamMessages {
             long subscriptionId, long frameNumber, long sentNanos, Batch batch, int offsetBytes, int remainingBytes)
             implements ChannelMessage {}
 
+    /** Identifies a block of consecutive frames, whose encoding has {@code byteCount} bytes. */
+    public record BlockId(long lastFrameNumber, long sentNanos, int byteCount) {}
+
+    /** A part of a block or of its parity, as {@link BlockCodec} encodes it. */
+    public record BlockSymbol(long subscriptionId, BlockId block, int index, byte[] data) implements ChannelMessage {}
+
     /** Travels beside the frames. Its acknowledgement reveals the loss of any frame that was sent before it. */
     public record StreamHeartbeat(long subscriptionId, long sentNanos, long headSeqNo) implements ChannelMessage {}
 
@@ -66,6 +72,8 @@ public final class StreamMessages {
      * @param receivedBytes the credit bytes of all distinct frames that have arrived
      * @param creditBytes the publisher may start a frame while it has sent less than this in total
      * @param echoNanos the newest {@code sentNanos} that has arrived
+     * @param lateMessageCount the messages that arrived as late as after a lost packet. Release 0.3.0 omits it, and so gets no {@link BlockSymbol}.
+     * @param echoQueueNanos the queueing delay of the message of {@code echoNanos}
      */
     public record Credit(
             long subscriptionId,
@@ -73,7 +81,9 @@ public final class StreamMessages {
             byte[] bufferedFrames,
             long receivedBytes,
             long creditBytes,
-            long echoNanos)
+            long echoNanos,
+            long lateMessageCount,
+            long echoQueueNanos)
             implements ChannelMessage {}
 
     /** Ends a subscription sooner than its expiry would. */

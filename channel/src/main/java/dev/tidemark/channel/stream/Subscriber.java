@@ -2,6 +2,7 @@ package dev.tidemark.channel.stream;
 
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.log.StartPoint;
+import dev.tidemark.channel.stream.StreamMessages.BlockSymbol;
 import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.stream.StreamMessages.Refusal;
 import dev.tidemark.channel.stream.StreamMessages.SourceQuery;
@@ -93,6 +94,15 @@ public final class Subscriber implements AutoCloseable {
                 loop,
                 (_, refusal) ->
                         dispatchToStream(refusal.subscriptionId(), stream -> stream.endStream(refusal.reason())));
+        endpoint.onMessage(
+                BlockSymbol.class,
+                loop,
+                (sender, symbol) -> dispatchToStream(
+                        symbol.subscriptionId(),
+                        stream -> stream.handleSymbol(symbol).forEach(frame -> {
+                            recordProgress(sender, frame);
+                            stream.acceptFrame(frame);
+                        })));
         endpoint.onMessage(SourceStatus.class, loop, this::handleStatus);
     }
 
@@ -234,6 +244,11 @@ public final class Subscriber implements AutoCloseable {
     }
 
     private void handleFrame(Address sender, Frame frame) {
+        recordProgress(sender, frame);
+        dispatchToStream(frame.subscriptionId(), stream -> stream.handleFrame(frame));
+    }
+
+    private void recordProgress(Address sender, Frame frame) {
         Source known = sources.get(sender);
         InboundStream receiver = streams.get(frame.subscriptionId());
         // A source that no longer receives anything also misses the end of a subscription, and keeps sending.
@@ -248,7 +263,6 @@ public final class Subscriber implements AutoCloseable {
                             streamedSeqNo,
                             context.loop().getNanoTime()));
         }
-        dispatchToStream(frame.subscriptionId(), stream -> stream.handleFrame(frame));
     }
 
     /**

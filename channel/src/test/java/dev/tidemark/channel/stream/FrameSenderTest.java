@@ -41,7 +41,7 @@ class FrameSenderTest {
                 context.metrics().counter("retransmissions"),
                 () -> false);
         long futureNanos = context.loop().getNanoTime() + Duration.ofHours(1).toNanos();
-        assertThat(sender.handleCredit(new Credit(1, 0, new byte[0], 0, 1_000, futureNanos)))
+        assertThat(sender.handleCredit(new Credit(1, 0, new byte[0], 0, 1_000, futureNanos, 0, 0)))
                 .isFalse();
         assertThat(sender.canSend()).isTrue();
     }
@@ -96,7 +96,7 @@ class FrameSenderTest {
                 () -> background);
         long startNanos = context.loop().getNanoTime();
         simulation.runFor(Duration.ofMillis(roundTripMs));
-        sender.handleCredit(new Credit(1, 0, new byte[0], 0, 16 << 20, startNanos + 1));
+        sender.handleCredit(new Credit(1, 0, new byte[0], 0, 16 << 20, startNanos + 1, 0, 0));
 
         int frameCount = 0;
         byte[] payload = new byte[256 << 10];

@@ -33,6 +33,7 @@ final class Peer {
                 case CONTROL -> 1;
                 case REQUEST -> remote ? REQUEST_SIZE_LIMITS.length + 1 : 1;
                 case LIVE, BULK -> stripeCount;
+                case CODED -> remote ? Lane.CODED_CONNECTION_COUNT : 1;
             };
             dialersByLane.put(
                     lane,
@@ -60,10 +61,11 @@ final class Peer {
                     .count();
             return dialers.get((int) sizeClass).acquireConnection();
         }
+        preconnect(lane);
         int offset = Math.floorMod(nextStripe.getAndIncrement(), dialers.size());
         Connection best = null;
         long bestCost = Long.MAX_VALUE;
-        for (int i = 0; i < dialers.size(); i++) {
+        for (int i = 0; i < dialers.size() && bestCost > 0; i++) {
             Connection candidate = dialers.get((offset + i) % dialers.size()).acquireConnection();
             if (candidate != null) {
                 long cost = candidate.estimateBlockedBytes(frameBytes)
