@@ -14,4 +14,4 @@
 
 **Cost.** The log nodes poll each other every 100 ms. A log node that stalls for 0.3 s now loses its streams, and one round trip of records crosses the WAN twice.
 
-**What remains.** [304](304-log-node-that-sends-slowly.md). A report needs both peers, so a slow node beside a dead one keeps its relays.
+**What remains.** A report needs both peers, so a slow node beside a dead one keeps its relays.

@@ -1,12 +1,18 @@
-# 304. A log node that only sends slowly keeps its WAN streams
+# 304. A log node that only sent slowly kept its WAN streams
 
-**Open.** Found by the simulation, and shown on the kernel's TCP.
+**Found by** the simulation, and shown on the kernel's TCP.
 
-**How it shows.** A log node is current and answers its peers promptly, but can send only half of the log's rate. Without flow control, its regions were 6 to 8 s behind after 10 s (P1).
+**How it showed.** A log node was current and answered its peers promptly, but could send only half of the log's rate. Without flow control, its regions were 6 to 8 s behind after 10 s (P1).
 
-**Cause.** To a relay this equals a slow link, and the node's peers see nothing wrong.
+**Cause.** To a relay this equals a slow link, and the node's peers saw nothing wrong.
 
-**Tried.** A trial of another log node bounds the lag at 1.5 s, but raised it from 2.3 to as much as 4.1 s when the link was the cause. [standby-parent.md](../standby-parent.md) has the patch.
-Evidence that does not cross the link should decide instead, such as the rate of that node's stream to home's own relay.
+**Options and wrong guesses.** A trial of another log node bounded the lag at 1.5 s, but raised it from 2.3 to as much as 4.1 s when the link was the cause ([standby-parent.md](../standby-parent.md)).
+The node's stream to home's own relay is no evidence, since that relay may use another log node.
 
-**Test.** `SlowNodeTest.leavesALogNodeThatOnlySendsSlowly`, an expected failure.
+**Fix.** A log node with a lagging stream measures its send rate inside its own region, and reports itself if it cannot send one more copy of the log there (`SendRateMonitor`).
+
+**Test.** `SlowNodeTest`: `home-1, HALF_SEND_RATE` and `leavesALogNodeThatOnlySendsSlowly`.
+
+**Cost.** While a relay lags, its log node sends up to 0.4 times the log's rate as padding inside its region.
+
+**What remains.** A node that is slow only towards other regions, or has no other log node or relay in its region, still looks like a slow link. The probes start with cluster version 0.4.

@@ -19,8 +19,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Delivers one subscription's frames reliably. A frame is lost once a message sent sufficiently later has arrived
@@ -28,7 +26,6 @@ import org.slf4j.LoggerFactory;
  * that it retains. Confined to the event loop.
  */
 final class FrameSender {
-    private static final Logger LOG = LoggerFactory.getLogger(FrameSender.class);
     private static final long TAIL_PROBE_NANOS = Duration.ofMillis(15).toNanos();
 
     private static final long LOCAL_REORDER_NANOS = Duration.ofMillis(3).toNanos();
@@ -113,7 +110,7 @@ final class FrameSender {
         this.pacer = context.isInRegion(subscriber.node())
                 ? null
                 : new SendPacer(logRate, request.afterSeqNo(), lastReceivedNanos);
-        this.parityPolicy = new ParityPolicy(lastReceivedNanos);
+        this.parityPolicy = new ParityPolicy(subscriber.node(), lastReceivedNanos);
         this.maxFrameBytes = pacer != null ? MAX_WAN_FRAME_BYTES : Integer.MAX_VALUE;
     }
 
@@ -218,10 +215,7 @@ final class FrameSender {
         if (pacer != null) {
             pacer.chargeBytes(bytes);
         }
-        // The pacer sends a backlog at the link's rate, which leaves no capacity for parity.
-        if (pacer == null
-                || !parityPolicy.shouldEncode(lastSentNanos)
-                || pacer.isBacklogged(lastSentNanos)) {
+        if (!parityPolicy.shouldEncode(lastSentNanos)) {
             flushBlock();
             context.endpoint().send(subscriber, Lane.LIVE, frame);
             return;
@@ -251,16 +245,9 @@ final class FrameSender {
         }
         // The lag at the last acknowledgement's departure, which losses in the reverse direction do not raise.
         long lagNanos = timeline.getLagNanos(getAcknowledgedSeqNo(), newestEchoNanos) + echoQueueNanos;
-        if (!parityPolicy.updateState(lagNanos, context.loop().getNanoTime())) {
-            return;
-        }
-        switch (parityPolicy.getState()) {
-            // The first message on a lane opens all its connections.
-            case CONNECTING -> sendHeartbeat(Lane.CODED, headSeqNo);
-            case ACTIVE ->
-                LOG.info("the link to node {} loses packets; sending parity while that lasts", subscriber.node());
-            case SUSPENDED -> LOG.info("the stream to node {} lags; suspending its parity", subscriber.node());
-            case OFF, OBSERVING -> {}
+        parityPolicy.updateState(lagNanos, context.loop().getNanoTime());
+        if (parityPolicy.tryOpenConnection(context.loop().getNanoTime())) {
+            sendHeartbeat(Lane.CODED, headSeqNo);
         }
     }
 

@@ -90,7 +90,7 @@ final class SendPacer {
 
     /** Returns whether the rate permits a frame now, which is all that a retransmission needs. */
     boolean refillBudget(long nowNanos) {
-        boolean backlogged = isBacklogged(nowNanos);
+        boolean backlogged = waiting && nowNanos - waitStartNanos > SMOOTHING_NANOS;
         double smoothRate =
                 Math.max(MIN_SMOOTHING_BYTES_PER_SECOND, SMOOTHING_RATE_FACTOR * logRate.getPeakBytesPerSecond());
         double refillRate = backlogged ? bytesPerSecond : Math.min(bytesPerSecond, smoothRate);
@@ -101,10 +101,6 @@ final class SendPacer {
         waitStartNanos = waiting ? waitStartNanos : nowNanos;
         waiting |= budgetBytes <= 0;
         return budgetBytes > 0;
-    }
-
-    boolean isBacklogged(long nowNanos) {
-        return waiting && nowNanos - waitStartNanos > SMOOTHING_NANOS;
     }
 
     /** Records that everything in the log has been sent. */

@@ -32,7 +32,7 @@ class PacketLossTest {
 
     @Test
     void sendsParityOnlyWhilePacketsAreLost() {
-        runWrites(8);
+        runWrites(11);
         recorder.pollMaxLag();
         double lossyByteRatio = runWrites(15);
         assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(300));
@@ -50,7 +50,7 @@ class PacketLossTest {
         link.setQueueing(queueing);
         runWrites(2);
         link.setCapacity(50);
-        runWrites(14);
+        runWrites(17);
 
         assertThat(runWrites(4)).isLessThan(1.25);
         assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofSeconds(2));
@@ -58,7 +58,7 @@ class PacketLossTest {
 
     @Test
     void retransmitsTheFramesOfABlockThatLacksTooManySymbols() {
-        runWrites(8);
+        runWrites(11);
         channel.network.setMessageFaults(new MessageFaults(0.1, 0.1, 0.5));
         recorder.runWrites(Duration.ofMillis(100), SOURCE_BYTES);
         channel.network.setMessageFaults(MessageFaults.NONE);

@@ -76,6 +76,12 @@ final class Dialer {
         return connection;
     }
 
+    /** As {@link #acquireConnection}, but starts no attempt. */
+    @Nullable
+    Connection getConnection() {
+        return connection;
+    }
+
     /** Ends the backoff, because the peer is known to be up. */
     void redialNow() {
         if (started) {

@@ -61,12 +61,17 @@ final class Peer {
                     .count();
             return dialers.get((int) sizeClass).acquireConnection();
         }
-        preconnect(lane);
         int offset = Math.floorMod(nextStripe.getAndIncrement(), dialers.size());
+        if (lane == Lane.CODED) {
+            // All TLS handshakes of this lane at once would occupy the threads of the live lane.
+            dialers.get(offset).acquireConnection();
+        } else {
+            preconnect(lane);
+        }
         Connection best = null;
         long bestCost = Long.MAX_VALUE;
         for (int i = 0; i < dialers.size() && bestCost > 0; i++) {
-            Connection candidate = dialers.get((offset + i) % dialers.size()).acquireConnection();
+            Connection candidate = dialers.get((offset + i) % dialers.size()).getConnection();
             if (candidate != null) {
                 long cost = candidate.estimateBlockedBytes(frameBytes)
                         + (candidate.isEstablished() ? 0 : Long.MAX_VALUE / 2);
