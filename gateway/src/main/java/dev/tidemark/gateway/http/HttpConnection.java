@@ -2,6 +2,7 @@ package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.protocol.access.Access;
+import dev.tidemark.transport.SendBatch;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -128,7 +129,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             authenticated |= opened.isAuthenticated();
             exchanges.add(opened);
             continueExpected = HttpUtil.is100ContinueExpected(head);
-            opened.getResponse().thenRun(() -> context.executor().execute(() -> advanceExchanges(context)));
+            opened.getResponse()
+                    .thenRun(() -> SendBatch.submitTask(context.executor(), () -> advanceExchanges(context)));
         }
         HttpExchange exchange = receiving;
         if (exchange == null) {

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -76,6 +77,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
     /** Set with {@code channel}, and confined to its thread. */
     private @Nullable VersionGate versionGate;
+
+    /** Confined to the channel's thread. */
+    private final Queue<Frame> receivedReplies = new ArrayDeque<>();
 
     private long paddingFrameCount;
 
@@ -143,6 +147,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
         channel = establishedChannel;
         establishedChannel.closeFuture().addListener(_ -> {
             discardQueue();
+            deliverReplies(establishedChannel);
             listener.onClosed(this);
         });
         drainQueue(establishedChannel);
@@ -280,9 +285,27 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
             context.close();
         } else if (frame.kind() == Frame.Kind.CLUSTER_VERSION) {
             gate.acceptAnnouncement(frame);
+        } else if (lane == Lane.REQUEST && frame.isReply()) {
+            receivedReplies.add(frame);
+            if (receivedReplies.size() == 1) {
+                context.executor().execute(() -> deliverReplies(context.channel()));
+            }
         } else {
             listener.onFrame(this, frame);
         }
+    }
+
+    /** Runs after the reads of one poll, so that their replies share the wake-ups and further calls that they cause. */
+    private void deliverReplies(Channel source) {
+        SendBatch.runBatched(() -> {
+            for (Frame reply = receivedReplies.poll(); reply != null; reply = receivedReplies.poll()) {
+                try {
+                    listener.onFrame(this, reply);
+                } catch (RuntimeException | Error e) {
+                    source.pipeline().fireExceptionCaught(e);
+                }
+            }
+        });
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tidemark.transport.netty;
 
 import dev.tidemark.transport.CallException;
+import dev.tidemark.transport.SendBatch;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -27,12 +28,18 @@ final class PendingCalls implements AutoCloseable {
     private final AtomicLong nextCallId =
             new AtomicLong(ThreadLocalRandom.current().nextLong());
 
-    PendingCalls(Executor ioExecutor, int timerScale) {
+    PendingCalls(Executor ioThreads, int timerScale) {
         timer = new HashedWheelTimer(
                 new DefaultThreadFactory("call-timeouts", true),
                 TIMEOUT_RESOLUTION_MILLIS * timerScale,
                 TimeUnit.MILLISECONDS);
-        this.ioExecutor = ioExecutor;
+        ioExecutor = task -> {
+            try {
+                ioThreads.execute(task);
+            } catch (RejectedExecutionException shutdown) {
+                Thread.startVirtualThread(task);
+            }
+        };
     }
 
     <R> Call<R> startCall(String destinationNode, Class<R> responseType, Duration timeout) {
@@ -124,13 +131,13 @@ final class PendingCalls implements AutoCloseable {
         }
 
         void completeOnIoThread(Object response) {
-            executeOnIoThread(() -> completeCall(response));
+            SendBatch.submitTask(ioExecutor, () -> completeCall(response));
         }
 
         /** Fails the future on an I/O thread, so that a caller that retries at once does not recurse. */
         void failCall(RuntimeException failure) {
             unregisterCall();
-            executeOnIoThread(() -> future.completeExceptionally(failure));
+            ioExecutor.execute(() -> future.completeExceptionally(failure));
         }
 
         private synchronized boolean wasWrittenTo(Connection target) {
@@ -151,14 +158,6 @@ final class PendingCalls implements AutoCloseable {
             Timeout current = expiry;
             if (current != null) {
                 current.cancel();
-            }
-        }
-
-        private void executeOnIoThread(Runnable task) {
-            try {
-                ioExecutor.execute(task);
-            } catch (RejectedExecutionException shutdown) {
-                Thread.startVirtualThread(task);
             }
         }
     }

@@ -9,10 +9,14 @@ import dev.tidemark.transport.SendBatch;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionTest {
     private final List<String> events = new ArrayList<>();
@@ -83,10 +87,35 @@ class ConnectionTest {
         channel.finishAndReleaseAll();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliversTheRepliesOfOnePollAsABatchBeforeItCloses(boolean closesInSamePoll) {
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder(), new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object reply) {
+                context.fireChannelRead(reply).fireChannelRead(reply);
+                if (closesInSamePoll) {
+                    context.close();
+                }
+            }
+        });
+        createConnection(1024)
+                .attachChannel(
+                        channel, new VersionGate(new MemberVersions(), "peer", ClusterVersion.LATEST.getNumber()));
+
+        channel.writeInbound(Frame.createUnrouted(Frame.Kind.RESPONSE, new byte[1]));
+
+        assertThat(events).startsWith("frame", "frame", "task", "task").hasSize(closesInSamePoll ? 5 : 4);
+        channel.finishAndReleaseAll();
+    }
+
     private Connection createConnection(long maxUnsentBytes) {
         Connection.Listener listener = new Connection.Listener() {
             @Override
-            public void onFrame(Connection connection, Frame frame) {}
+            public void onFrame(Connection connection, Frame frame) {
+                events.add("frame");
+                SendBatch.submitTask(Runnable::run, () -> events.add("task"));
+            }
 
             @Override
             public void onClosed(Connection connection) {
