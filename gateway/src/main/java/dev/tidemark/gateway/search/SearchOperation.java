@@ -16,7 +16,9 @@ import dev.tidemark.query.ReservingOutput;
 import dev.tidemark.query.SearchDefinition;
 import dev.tidemark.query.SearchLimits;
 import dev.tidemark.query.SourceFilter;
+import dev.tidemark.query.aggregation.Aggregation;
 import dev.tidemark.query.aggregation.AggregationReducer;
+import dev.tidemark.query.aggregation.PartialAggregate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +28,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One attempt of one search or count: scatters it, and merges the nodes' responses. */
 final class SearchOperation {
+    /** Partial aggregates of this size have at most a thousand buckets. */
+    private static final int MAX_INLINE_PARTIAL_BYTES = 16 << 10;
+
+    /** Each bucket of a response repeats names and formats of the request. */
+    private static final int MAX_INLINE_MERGE_BODY_BYTES = 2 << 10;
+
     /** How the merged result is rendered. */
     enum Shape {
         SEARCH,
@@ -109,9 +117,24 @@ final class SearchOperation {
     private CompletableFuture<ResponseWriter> searchShards(boolean exhaustive) {
         roundLimits.checkDeadline();
         return session.scatter(shards, exhaustive, nodeShards -> createRequest(nodeShards, exhaustive), roundLimits)
-                .thenComposeAsync(
-                        responses -> mergeResponses(responses, exhaustive),
-                        definition.aggregations().isEmpty() ? Runnable::run : task.getWorkers());
+                .thenCompose(responses -> CompletableFuture.completedFuture(responses)
+                        .thenComposeAsync(
+                                _ -> mergeResponses(responses, exhaustive),
+                                isMergeShort(responses) ? Runnable::run : task.getWorkers()));
+    }
+
+    /** Returns whether {@code responses} can be merged on a thread of the transport. */
+    private boolean isMergeShort(List<ReadSession.NodeResponse<ShardSearchResponse>> responses) {
+        if (definition.aggregations().isEmpty()) {
+            return true;
+        }
+        long partialBytes = 0;
+        for (ReadSession.NodeResponse<ShardSearchResponse> node : responses) {
+            partialBytes += PartialAggregate.sumHeapBytes(node.response().aggregates());
+        }
+        return partialBytes <= MAX_INLINE_PARTIAL_BYTES
+                && search.json().length <= MAX_INLINE_MERGE_BODY_BYTES
+                && definition.aggregations().stream().noneMatch(Aggregation::mayAddManyEmptyBuckets);
     }
 
     private ShardSearchRequest createRequest(List<ShardId> nodeShards, boolean exhaustive) {

@@ -107,6 +107,27 @@ class ReadFailuresTest {
     }
 
     @Test
+    void mergesOnlyPossiblyLargeAggregationsOnTheWorkers() {
+        String range = "'range': {'field': 'n', 'ranges': [{'to': 5}]}";
+        assertThat(countWorkerTasks("{'terms': {'field': 'k'}}")).isZero();
+        assertThat(countWorkerTasks("{'filter': {'match_all': {}}, 'aggs': {'b': {" + range + "}}}"))
+                .isZero();
+        assertThat(countWorkerTasks("{'histogram': {'field': 'n', 'interval': 1}}"))
+                .isOne();
+        assertThat(countWorkerTasks("{" + range + ", 'aggs': {'b': {" + range + "}}}"))
+                .isOne();
+        assertThat(countWorkerTasks("{" + range + ", 'aggs': {'" + "b".repeat(3_000) + "': {'max': {'field': 'n'}}}}"))
+                .isOne();
+    }
+
+    private int countWorkerTasks(String aggregation) {
+        fixture.workerTaskCount.set(0);
+        assertThat(fixture.executeSearch("{'aggs': {'a': " + aggregation + "}}").has("aggregations"))
+                .isTrue();
+        return fixture.workerTaskCount.get();
+    }
+
+    @Test
     void namesTheLimitOrFeatureThatARequestViolates() {
         assertError("{'query': {'term': {'unmapped': 1}}}", 400, "[unmapped]");
         assertError("{'query': {'wildcard': {}}}", 400, "[wildcard]");

@@ -38,6 +38,11 @@ public abstract sealed class Aggregation
         return true;
     }
 
+    /** Returns whether the result can have far more buckets than the request and the partial results together. */
+    public boolean mayAddManyEmptyBuckets() {
+        return false;
+    }
+
     /** Writes the properties of the result. */
     abstract void writeResult(PartialRows partials, AggregationReducer reducer);
 

@@ -70,6 +70,16 @@ public abstract sealed class BucketAggregation extends Aggregation
     }
 
     @Override
+    public final boolean mayAddManyEmptyBuckets() {
+        return switch (this) {
+            case HistogramAggregation _, DateHistogramAggregation _ -> true;
+            case SingleBucketAggregation _ -> children.stream().anyMatch(Aggregation::mayAddManyEmptyBuckets);
+            case TermsAggregation _, RangeAggregation _, FiltersAggregation _ ->
+                children.stream().anyMatch(BucketAggregation.class::isInstance);
+        };
+    }
+
+    @Override
     public final boolean isCacheable() {
         return children.stream().allMatch(Aggregation::isCacheable);
     }
