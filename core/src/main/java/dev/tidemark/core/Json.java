@@ -4,6 +4,7 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -11,13 +12,14 @@ import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
 import tools.jackson.dataformat.cbor.CBORWriteFeature;
 
-/** The shared Jackson mappers. Thread-safe. */
+/** The shared Jackson mappers. Their buffers are thread-local, because all threads would contend for a shared pool. Thread-safe. */
 public final class Json {
     private static final StreamReadConstraints UNLIMITED_STRINGS =
             StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build();
 
     /** For JSON that clients send and receive. Rejects duplicate keys, as OpenSearch does. */
     public static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .recyclerPool(JsonRecyclerPools.threadLocalPool())
                     .streamReadConstraints(UNLIMITED_STRINGS)
                     // A response wraps stored values, which can be as deep as the parser allows.
                     .streamWriteConstraints(StreamWriteConstraints.builder()
@@ -33,6 +35,7 @@ public final class Json {
      * an older file lacks is read as null, 0 or false.
      */
     public static final CBORMapper BINARY_MAPPER = CBORMapper.builder(CBORFactory.builder()
+                    .recyclerPool(JsonRecyclerPools.threadLocalPool())
                     .enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
                     .streamReadConstraints(UNLIMITED_STRINGS)
                     .build())

@@ -14,12 +14,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A routed request with its complete, decompressed body. Thread-safe. */
 public final class RestRequest {
+    /** The heap for what each byte of JSON adds to a tree. A branch would be mispredicted at most of these characters. */
+    private static final int[] TREE_BYTES_BY_CHARACTER = IntStream.range(0, 256)
+            .map(character -> switch (character) {
+                case '{' -> 160;
+                case '[', ':', ',' -> 80;
+                default -> 0;
+            })
+            .toArray();
+
     /** Longer timeouts are shortened, so that a deadline in nanoseconds cannot overflow. */
     private static final Duration MAX_DURATION = Duration.ofDays(365);
 
@@ -196,11 +206,7 @@ public final class RestRequest {
     public static long estimateTreeBytes(byte[] body) {
         long byteCount = 3L * body.length;
         for (byte character : body) {
-            byteCount += switch (character) {
-                case '{' -> 160;
-                case '[', ':', ',' -> 80;
-                default -> 0;
-            };
+            byteCount += TREE_BYTES_BY_CHARACTER[Byte.toUnsignedInt(character)];
         }
         return byteCount;
     }

@@ -24,24 +24,22 @@ final class ReadRequests {
 
     private ReadRequests() {}
 
+    /** {@code bytes} is the text of {@code body}, if that is known. */
     static Search parseSearch(
             @Nullable String indexName, Map<String, String> urlParameters, ObjectNode body, byte @Nullable [] bytes) {
+        if (urlParameters.isEmpty() && !body.isEmpty() && bytes != null) {
+            return new Search(ReadParameters.requireSingleIndex(indexName), body, bytes, Shape.SEARCH, false, false);
+        }
         ReadParameters parameters = new ReadParameters(urlParameters);
         parameters.mergeIntoSearchBody(body);
         parameters.readNeutralParameters();
-        Search search = createSearch(
-                indexName, body, urlParameters.isEmpty() && !body.isEmpty() ? bytes : null, Shape.SEARCH, parameters);
+        Search search = createSearch(indexName, body, Shape.SEARCH, parameters);
         parameters.reader.rejectUnreadKeys();
         return search;
     }
 
-    /** {@code json} is the text of {@code body}, if no parameter has changed that or will. */
     private static Search createSearch(
-            @Nullable String indexName,
-            ObjectNode body,
-            byte @Nullable [] json,
-            Shape shape,
-            ReadParameters parameters) {
+            @Nullable String indexName, ObjectNode body, Shape shape, ReadParameters parameters) {
         boolean totalAsInteger = parameters.getFlag("rest_total_hits_as_int");
         if (totalAsInteger && !body.has("track_total_hits")) {
             body.put("track_total_hits", true);
@@ -49,7 +47,7 @@ final class ReadRequests {
         return new Search(
                 ReadParameters.requireSingleIndex(indexName),
                 body,
-                json == null ? Json.MAPPER.writeValueAsBytes(body) : json,
+                Json.MAPPER.writeValueAsBytes(body),
                 shape,
                 parameters.getFlag("typed_keys"),
                 totalAsInteger);
@@ -94,8 +92,8 @@ final class ReadRequests {
             if (header == null) {
                 header = new ReadParameters(line);
             } else {
-                searches.add(createSearch(
-                        parseHeader(header, defaultIndex), line, null, Shape.MULTI_SEARCH_ITEM, parameters));
+                searches.add(
+                        createSearch(parseHeader(header, defaultIndex), line, Shape.MULTI_SEARCH_ITEM, parameters));
                 header = null;
                 checkItemCount(searches, MAX_SEARCH_COUNT, "searches");
             }
