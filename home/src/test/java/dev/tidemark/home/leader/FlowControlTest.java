@@ -13,14 +13,22 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.WriteClassifier;
 import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
 import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteSender;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +46,7 @@ class FlowControlTest {
     /** The same if the region reports each record. */
     private static final int MAX_RECORD_DETECTION_DELAY_MS = 300;
 
-    private final SimulatedHome home = new SimulatedHome(1, Map.of("write.min_rate", "200"));
+    private SimulatedHome home = new SimulatedHome(1, Map.of("write.min_rate", "200"));
     private final ShardId shard =
             new ShardId(home.createIndex(INDEX_NAME, "").catalog().seqNo(), 1, 0);
 
@@ -65,6 +73,62 @@ class FlowControlTest {
     private long maxLatencyMs;
     private long savedCount;
     private long rejectedCount;
+
+    /** At production scale, since bulk sizes matter: Poisson arrivals of bulks of 100 rise within 5 s to 30,000 index operations and 100,000 increments per second. */
+    @Test
+    void neitherThrottlesPacedIncrementsNorClassifiesThemAsLowPriority() {
+        home = new SimulatedHome(1, Map.of());
+        home.createIndex(INDEX_NAME, "");
+        regionCapacity = 170_000;
+        // A new leader keeps its initial limit for 3 s, because region "us" never reports.
+        runLoad(100, 5);
+        WriteClassifier classifier = new WriteClassifier(home.simulation::getNanoTime);
+        WriteSender sender = new WriteSender(home.clientContext, new HomeClient() {
+            @Override
+            public <R> CompletableFuture<R> callLeader(
+                    Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+                return home.send(request);
+            }
+
+            @Override
+            public void setRouteToHome(List<String> via) {}
+        });
+        List<WritePriority> priorities = new ArrayList<>();
+        SplittableRandom random = new SplittableRandom(1);
+        for (double seconds = 0;
+                seconds < 7;
+                seconds += random.nextExponential() / (1_300 * Math.clamp(seconds / 5, 0.1, 1))) {
+            List<WriteOperation> bulk = Collections.nCopies(
+                    100,
+                    random.nextInt(13) < 3
+                            ? createIndexWrite("a", "{}")
+                            : Writes.createUpdate("b", "{'script':'ctx._source.views++','upsert':{'views':1}}"));
+            home.simulation.schedule((long) (seconds * 1e9), () -> {
+                long startNanos = home.simulation.getNanoTime();
+                WriteClassifier.Ticket ticket = classifier.classifyRequest(bulk);
+                priorities.add(ticket.getPriority());
+                sender.sendRequest(
+                                new WriteRequest(bulk).withPriority(ticket.getPriority()),
+                                Duration.ofSeconds(30),
+                                List.of(ticket))
+                        .thenAccept(results -> {
+                            maxLatencyMs =
+                                    Math.max(maxLatencyMs, (home.simulation.getNanoTime() - startNanos) / 1_000_000);
+                            savedCount += results.stream()
+                                    .filter(result -> result.seqNo() > 0)
+                                    .count();
+                        });
+            });
+        }
+        long initialSavedCount = 500;
+        runLoad(0, 2);
+        maxLatencyMs = 0;
+        runLoad(0, 6);
+
+        assertThat(Collections.frequency(priorities, WritePriority.LOW)).isZero();
+        assertThat(savedCount).isEqualTo(initialSavedCount + 100L * priorities.size());
+        assertThat(maxLatencyMs).isLessThan(50);
+    }
 
     @ParameterizedTest
     @CsvSource({"400, 125", "1500, 10", "1500, 125", "3000, 250"})
