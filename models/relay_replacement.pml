@@ -6,7 +6,7 @@
  * outdated topology. Every reply carries its relay's version, and a gateway discards a pair in which one reply shows
  * that the other's relay has been replaced. Relay 3 answers only at or above a floor, which it gets in one of two ways:
  *
- *   - It merges relays 1 and 2, which stores version 1 on both. That is a floor if both are at their own; else home's position is.
+ *   - It merges relays 1 and 2 twice, which stores version 1 on both. That is a floor if both are at their own; else home's position is.
  *   - It merges one of them, and then stores version 1 on relay 0, which stops voting and hands its register over. That
  *     is a floor if relay 0 had one, and no earlier process of relay 3 can have voted. Home's position is one otherwise.
  *
@@ -27,6 +27,7 @@
  *   HANDOVER_FIRST      the handover may precede the merge of a peer
  *   HANDOVER_NO_FLOOR   a restarted old relay hands over a register that has no floor
  *   HANDOVER_TWICE      a restarted new relay takes the handover as its floor again
+ *   ONE_ROUND           the new relay merges each peer once
  *   INCOMPLETE_MERGE    a merge is a floor although two of its registers have none
  *   STALE_MERGE         a restarted relay completes its merge with the old set, although a peer knows the new one
  *   FLOOR_WITHOUT_LOG   a restarted relay answers at home's floor before its log has the catalog at that position
@@ -158,17 +159,25 @@ inline merge_into_new(peer) {
 #ifdef JOIN_BY_HOME
 #define MAY_ASK_HOME true
 #else
-#define MAY_ASK_HOME ((handed_over || (merged_first && merged_second)) && DEAD == 255)
+#define MAY_ASK_HOME ((handed_over || merged_twice) && DEAD == 255)
 #endif
 
 proctype Join() {
-  bool merged_first, merged_second, handed_over, merged_both, first_complete;
+  bool merged_first, merged_second, handed_over, merged_both, merged_twice, first_complete;
   relay[NEW].version;
   do
-  :: d_step { !merged_first -> merge_into_new(1); merged_first = true; first_complete = IS_COMPLETE(1) }
+  :: d_step { !merged_first -> merge_into_new(1); merged_first = true }
+  /* Relay 1 may have lost the version before relay 2 had it. Relay 2 never restarts, so its second merge is omitted. */
+  :: d_step {
+       merged_first && merged_second && !merged_twice ->
+#ifndef ONE_ROUND
+       merge_into_new(1);
+#endif
+       merged_twice = true; first_complete = IS_COMPLETE(1)
+     }
   :: d_step { !merged_second && DEAD != 2 -> merge_into_new(2); merged_second = true }
   :: d_step {
-       merged_first && merged_second && first_complete && !merged_both ->
+       first_complete && !merged_both ->
        relay[NEW].floor = MIN(relay[NEW].floor, relay[NEW].tick); merged_both = true
      }
   :: d_step {
@@ -187,6 +196,7 @@ proctype Join() {
        RESTARTS > 0 && !new_restarted && !in_round[0] && !in_round[1] ->
        relay[NEW].tick = 0; relay[NEW].floor = UNKNOWN;
        merged_first = false; merged_second = false; merged_both = false; handed_over = false;
+       merged_twice = false; first_complete = false;
 #ifndef HANDOVER_TWICE
        new_restarted = true
 #endif
