@@ -39,6 +39,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [placement](placement.md) | Which node holds which replica |
 | [zones-and-lost-nodes](zones-and-lost-nodes.md) | Zones, and why a lost node is no drained node |
 | [log-regions](log-regions.md) | Log nodes in three regions, and moving home |
+| [region-loss-test](region-loss-test.md) | An independent test of log regions, moves of home and lost nodes |
 | [scale](scale.md) | What grows with the node count |
 
 | index nodes | topic |
@@ -50,6 +51,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [segment-states](segment-states.md) | How searches and caches read attribute updates |
 | [access-paths](access-paths.md) | Which packed rows and copies are built, within one budget |
 | [text-executor](text-executor.md) | Text searches on mapped postings |
+| [planner](planner.md) | Choosing among postings, rows and their copies |
 | [merge-policy](merge-policy.md) | Few, large segments, and what they cost |
 | [shard-apply](shard-apply.md) | A reader at each tick, and commits from readers |
 | [memory-segment](memory-segment.md) | Searching recent documents from memory |

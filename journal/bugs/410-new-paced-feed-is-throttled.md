@@ -24,4 +24,7 @@ The flow's states were not observed.
 
 **Workaround.** Send the feed with `priority=normal`.
 
-**Test.** None.
+**A second trigger.** Paced increments whose ramp starts under a new leader's initial limit become low, and then get about 500 writes/s beside 30,000 others, although the region is current.
+A real cluster with saturated CPUs saved 590 of 12,000 a second. By reading, refusals keep the flow unthrottled, while `LowPriorityLimit` grows by only 1.2% a second.
+
+**Test.** `FlowControlTest.throttlesPacedIncrementsThatStartUnderTheInitialLimitOfALeader`, an expected failure.

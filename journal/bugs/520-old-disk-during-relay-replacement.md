@@ -8,4 +8,6 @@
 
 **Tests.** `HomeFloorTest.needsTheFloorOfHomeIfAPeerHasAnOldDiskDuringAReplacement`; `INCOMPLETE_MERGE` in the model.
 
+**A wrong guess.** The rule alone left the model violated: B lost the new voting set before C had it. The model merged each peer once, whereas the code has always needed several rounds. `ONE_ROUND` keeps that case.
+
 **Cost.** If a relay reboots during a replacement, and the region is then cut off, it answers 503 until it reaches home.

@@ -344,7 +344,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [301](301-batch-job-delays-sales.md) | fixed | promise | A batch job delays deletes by seconds and starves searches. | none |
 | [302](302-wan-bytes-jump.md) | fixed | promise | `wan_bytes` jumps after a change of leader. | RegionMonitorTest |
 | [303](303-slow-source-keeps-its-subscribers.md) | fixed | promise | One slow log node or relay lets a region's lag grow without bound. | SlowNodeTest |
-| [304](304-log-node-that-sends-slowly.md) | open | promise | A log node that only sends slowly keeps its WAN streams. | SlowNodeTest |
+| [304](304-log-node-that-sends-slowly.md) | fixed | promise | A log node that only sends slowly keeps its WAN streams. | SlowNodeTest |
 | [329](329-floor-from-another-history.md) | fixed | wrong | A relay takes its floor from a rolled-back home, and the watermark falls. | HomeFloorTest |
 | [330](330-late-clock-gives-no-rollback-mark.md) | fixed | wrong | A rollback gets no mark if the clock is behind the last term. | HomeRoleTest |
 | [331](331-lost-point-published-after-entry.md) | fixed | wrong | Two relays serve the lost history after the third has left it; after a disk loss, the region changes its history. | HomeFloorTest |
@@ -360,8 +360,10 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [400](400-failed-write-ends-loss-detection.md) | fixed | wrong | A failed write ends the detection of lost writes, so no hold begins. | LostWriteDetectorTest |
 | [401](401-hold-returns-after-resume-writes.md) | fixed | stall | After `resume-writes` and before the re-seed, a power loss of home begins a new write hold. | ServedHistoryTest |
 | [406](406-refresh-succeeds-for-lost-write.md) | fixed | wrong | `refresh` succeeds for a write that a restore has lost. | RefreshWaitTest |
-| [410](410-new-paced-feed-is-throttled.md) | open | stall | A paced feed in large bulks that starts just before searches queue waits 10 s and gets 429. Seen once. | none |
+| [410](410-new-paced-feed-is-throttled.md) | open | stall | A paced feed in large bulks that starts just before searches queue waits 10 s and gets 429. Increments that start under a new leader can stay at 500/s. | FlowControlTest |
 | [435](435-retained-snapshot-deletes-update-file.md) | fixed | stall | A retained snapshot deletes an update file of the reopened replica. | UpdateRecoveryTest |
+| [445](445-boolean-copy-keyed-by-cell.md) | fixed | wrong | A filter on a boolean misses hits once its grouped copy is built. | ShardEquivalenceTest |
+| [446](446-clauses-from-two-row-layouts.md) | fixed | wrong | A search tests one layout's bits in another layout's rows. | ShardEquivalenceTest |
 | [455](455-voters-alternate-refusing-pre-votes.md) | fixed | stall | Two voters took turns at refusing a pre-vote. | LogRegionsIT |
 | [456](456-minority-raises-its-term.md) | fixed | stall | A minority raised its term, and deposed the leader after the heal. | LogMembershipTest |
 | [457](457-return-home-aborts-an-admission.md) | fixed | stall | The return of the leadership aborted the admission of a log node. | LeadershipPolicyTest |
@@ -371,6 +373,8 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [468](468-partial-point-erases-points-in-array.md) | fixed | loss | Under `ignore_malformed`, a partial geo point erases that part of every point in an array of objects. | DottedPathResolverTest |
 | [469](469-abandoned-log-begins-write-hold.md) | fixed | stall | One log node with an abandoned disk begins a write hold. | `homelog_newer_disk_after_rollback_loses_writes` |
 | [480](480-restore-resets-voting-sets.md) | fixed | stall | A restore with `--replace-topology` reset the voting sets of surviving regions. | BackupTest |
+| [500](500-spares-elect-second-leader.md) | fixed | stall | After a move of home, spare log nodes with older logs elect a second leader. | LogMembershipTest |
+| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes for ever; it is now fenced on contact. Remaining, and shown impossible (move to the limits): its writes before the contact are lost. | LogMembershipTest |
 | [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement could lower the watermark. | HomeFloorTest |
 
 ## Limits for which no fix is known

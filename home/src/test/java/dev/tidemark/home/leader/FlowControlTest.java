@@ -3,6 +3,7 @@ package dev.tidemark.home.leader;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
@@ -77,11 +78,23 @@ class FlowControlTest {
     /** At production scale, since bulk sizes matter: Poisson arrivals of bulks of 100 rise within 5 s to 30,000 index operations and 100,000 increments per second. */
     @Test
     void neitherThrottlesPacedIncrementsNorClassifiesThemAsLowPriority() {
+        checkPacedIncrements(5);
+    }
+
+    /** An expected failure: bug 410 is open. */
+    @Test
+    void throttlesPacedIncrementsThatStartUnderTheInitialLimitOfALeader() {
+        assertThatThrownBy(() -> checkPacedIncrements(1))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("low-priority bulks");
+    }
+
+    private void checkPacedIncrements(int leaderAgeSeconds) {
         home = new SimulatedHome(1, Map.of());
         home.createIndex(INDEX_NAME, "");
         regionCapacity = 170_000;
         // A new leader keeps its initial limit for 3 s, because region "us" never reports.
-        runLoad(100, 5);
+        runLoad(100, leaderAgeSeconds);
         WriteClassifier classifier = new WriteClassifier(home.simulation::getNanoTime);
         WriteSender sender = new WriteSender(home.clientContext, new HomeClient() {
             @Override
@@ -120,12 +133,14 @@ class FlowControlTest {
                         });
             });
         }
-        long initialSavedCount = 500;
+        long initialSavedCount = 100L * leaderAgeSeconds;
         runLoad(0, 2);
         maxLatencyMs = 0;
         runLoad(0, 6);
 
-        assertThat(Collections.frequency(priorities, WritePriority.LOW)).isZero();
+        assertThat(Collections.frequency(priorities, WritePriority.LOW))
+                .as("low-priority bulks")
+                .isZero();
         assertThat(savedCount).isEqualTo(initialSavedCount + 100L * priorities.size());
         assertThat(maxLatencyMs).isLessThan(50);
     }
