@@ -664,4 +664,15 @@ An independent model read the changes since `e793b852` that are named here. It d
 | The simulation's `WriteChecker`, and the audit | Stricter: both check sums of increments. Every seed's run has changed, so one that once found a bug may no longer reach it. |
 | The consensus and channel tests | As strict. Only constructors and fixtures changed. |
 
-The reader's change of `CutoverChecker` has had no second reader.
+## The cutover checker, packet loss, increments and the relay model
+
+Another independent model read these changes, and ran nothing.
+
+| change | verdict |
+| --- | --- |
+| `CutoverChecker` needs a held tick of the deleted index (`d61fc13a`) | Stricter: it only narrows an exception, and a new test covers the excluded case. It remains more lenient than the selector, because a tick held at any earlier time counts. It is stricter in one case: the selector also counts a live replica that has never held a tick, so a seed could fail there. |
+| `PacketLossTest` warms up for 11 s, not 8 (`96f4cc6d`) | The same limits and measured intervals. **Weaker by 3 s on the start of parity,** which the same commit delays by 2.5 s. An earlier failure, 320 ms against 300, has no established cause, so the longer warm-up may hide it. The test has one seed, and bounds no lag during the warm-up. |
+| Its two other tests wait 3 s longer | As strict on lag, whose maximum covers the whole run. The suspension may come 3 s later. Neither asserts that parity was active before its fault. |
+| `SlowNodeTest` | Stricter: the expected failure is now an ordinary case with the same limits, and three cases are new. |
+| `FlowControlTest`'s two tests of paced increments | Both are new, and no other assertion changed. The first passes only because its leader's age was raised from 1 s to 5 s after a failure. The second keeps the failing case, so [bug 410](bugs/410-new-paced-feed-is-throttled.md) is not hidden. It accepts any low-priority bulk, and so would miss a partial fix. **The first discards the latencies of the ramp's first 2 s,** for no stated reason. A variant at a tenth of the scale also failed, and was not kept. |
+| `models/relay_replacement.pml` merges twice, and takes a floor only from complete registers | The same assertions. Each new guard has a configuration without it, which must fail. The code has both guards: `MaxRegister.finishRound` always runs a further round after both peers have answered, and `RegisterRecovery.finishMerge` counts the last round's registers. **One assumption does not hold:** the model reads home's position after the merge, and the code [accepts an earlier probe](bugs/520-old-disk-during-relay-replacement.md). The model has neither witnesses nor the override. |
