@@ -34,6 +34,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [transport](transport.md) | Framing, lanes and heartbeats; the WAN emulator |
 | [channel](channel.md) | The segment log, subscriptions and the relay tree |
 | [standby-parent](standby-parent.md) | Leaving a source that its peers report as slow |
+| [packet-loss](packet-loss.md) | Parity on further connections while a link loses packets |
 | [bulk-pacing](bulk-pacing.md) | Sharing a link between backfills and the live stream |
 | [read-point](read-point.md) | A watermark that never decreases, without a leader |
 | [placement](placement.md) | Which node holds which replica |
@@ -71,6 +72,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [search-speed](search-speed.md) | The first search cache, and batched exchanges |
 | [search-peak](search-peak.md) | The first overload |
 | [search-cost](search-cost.md) | Fixed costs of a search, reused responses, and cost against data size |
+| [search-fixed-cost](search-fixed-cost.md) | The profile of moving a search, and what remains |
 | [batch-executor](batch-executor.md) | One executor for all queries |
 | [cached-reader](cached-reader.md) | The rejected alternative: Lucene's scorers on the cache |
 | [cache-warming](cache-warming.md) | Filling the cache before a cutover |

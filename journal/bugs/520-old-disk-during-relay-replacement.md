@@ -4,7 +4,7 @@
 
 **How it showed.** Relays A and B published a point that C lacked. A went down, and D replaced it while B returned with an old disk. D merged B and C, B merged C and D, and each took the result as its floor.
 
-**Fix.** While the voting set has a joining relay, a merge is a floor only if two of its registers are complete. Otherwise the relay takes home's position.
+**Fix.** While the voting set has a joining relay, a merge is a floor only if two of its registers are complete. Otherwise the relay takes home's position. The joining relay needs a probe that it sent after its merge; a model reader found that condition missing, and it has no test of its own.
 
 **Tests.** `HomeFloorTest.needsTheFloorOfHomeIfAPeerHasAnOldDiskDuringAReplacement`; `INCOMPLETE_MERGE` in the model.
 

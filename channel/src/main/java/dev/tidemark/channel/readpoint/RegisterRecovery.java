@@ -41,12 +41,15 @@ final class RegisterRecovery {
     private sealed interface MergeResult extends State {
         /** The register after the merge. No position of home counts as lower. */
         long seqNo();
+
+        /** When the merge ended. Until then, the previous voting set could pass any position of home. */
+        long nanoTime();
     }
 
     /** The override has replaced the reply of one peer. The merge continues. */
-    private record Forced(long seqNo) implements MergeResult {}
+    private record Forced(long seqNo, long nanoTime) implements MergeResult {}
 
-    private record Merged(long seqNo) implements MergeResult {}
+    private record Merged(long seqNo, long nanoTime) implements MergeResult {}
 
     private static final Map<Class<? extends State>, Set<Class<? extends State>>> TRANSITIONS = Map.of(
             Unmerged.class, Set.of(Unmerged.class, HandedOver.class, Forced.class, Merged.class),
@@ -136,7 +139,7 @@ final class RegisterRecovery {
 
     /** {@code values} are all three registers. */
     void finishMerge(long incarnation, List<RegisterValue> values) {
-        machine.transitionTo(new Merged(getRegisterSeqNo()));
+        machine.transitionTo(new Merged(getRegisterSeqNo(), context.loop().getNanoTime()));
         overrideAvailable = false;
         witness.recordMerge(incarnation);
         // Two empty registers may be the majority that held the point. Then only home can bound it.
@@ -175,7 +178,7 @@ final class RegisterRecovery {
         }
         LOG.warn("recovery of the read point is forced without an answer from relay [{}]", unresponsivePeer);
         overrideAvailable = false;
-        machine.transitionTo(new Forced(getRegisterSeqNo()));
+        machine.transitionTo(new Forced(getRegisterSeqNo(), context.loop().getNanoTime()));
         if (!isJoining() && !values.getFirst().empty()) {
             lowerMinReadSeqNo(getRegisterSeqNo());
         }
@@ -190,7 +193,7 @@ final class RegisterRecovery {
         boolean fenced = switch (machine.getState()) {
             case Unmerged _ -> false;
             case HandedOver(long nanoTime) -> probeNanoTime - nanoTime >= 0;
-            case MergeResult _ -> true;
+            case MergeResult result -> probeNanoTime - result.nanoTime() >= 0;
         };
         if (isVoting() && (!isJoining() || fenced) && seqNo < minReadSeqNo && excludesLostPoints(hasPassedRestores)) {
             long boundSeqNo =

@@ -203,7 +203,7 @@ public final class DocumentUpload {
         long maxSeqNo = maxReplacedSeqNo == null ? knownSeqNo.get() : maxReplacedSeqNo;
         for (Item item : items) {
             ObjectNode action = Json.MAPPER.createObjectNode().put("_id", item.id());
-            action.put("if_max_seq_no", isFinalDelete(item) && item.version() == null ? Long.MAX_VALUE : maxSeqNo);
+            action.put("if_max_seq_no", isFinalDelete(item) ? Long.MAX_VALUE : maxSeqNo);
             if (maxReplacedSeqNo != null) {
                 // Home has confirmed this row before, perhaps under a setting that has changed since.
                 action.put("allow_recreate", true);
