@@ -675,4 +675,23 @@ Another independent model read these changes, and ran nothing.
 | Its two other tests wait 3 s longer | As strict on lag, whose maximum covers the whole run. The suspension may come 3 s later. Neither asserts that parity was active before its fault. |
 | `SlowNodeTest` | Stricter: the expected failure is now an ordinary case with the same limits, and three cases are new. |
 | `FlowControlTest`'s two tests of paced increments | Both are new, and no other assertion changed. The first passes only because its leader's age was raised from 1 s to 5 s after a failure. The second keeps the failing case, so [bug 410](bugs/410-new-paced-feed-is-throttled.md) is not hidden. It accepts any low-priority bulk, and so would miss a partial fix. **The first discards the latencies of the ramp's first 2 s,** for no stated reason. A variant at a tenth of the scale also failed, and was not kept. |
-| `models/relay_replacement.pml` merges twice, and takes a floor only from complete registers | The same assertions. Each new guard has a configuration without it, which must fail. The code has both guards: `MaxRegister.finishRound` always runs a further round after both peers have answered, and `RegisterRecovery.finishMerge` counts the last round's registers. **One assumption does not hold:** the model reads home's position after the merge, and the code [accepts an earlier probe](bugs/520-old-disk-during-relay-replacement.md). The model has neither witnesses nor the override. |
+| `models/relay_replacement.pml` merges twice, and takes a floor only from complete registers | The same assertions. Each new guard has a configuration without it, which must fail. The code has both guards: `MaxRegister.finishRound` always runs a further round after both peers have answered, and `RegisterRecovery.finishMerge` counts the last round's registers. **One assumption did not hold:** the model reads home's position after the merge, and until `85ceac89` the code [accepted an earlier probe](bugs/520-old-disk-during-relay-replacement.md). The model has neither witnesses nor the override. |
+
+## The simulation, the audit, and the tests of log regions and zones
+
+A further independent model read these changes since `e793b852`, and ran nothing. Apart from `CutoverChecker` above, no checker has lost a check, and no seed range or timeout has changed. It did not read the checks of `bench`.
+
+| change | verdict |
+| --- | --- |
+| `WriteChecker` and the simulation's `Workload` | Stricter: the three earlier checks also cover attribute updates, and each sum is computed independently. **Nothing requires that an increment is saved,** so a home that answers every script with 400 would pass. |
+| `CommittedHistory`, `MemoryShardStorage`, `OrderChecker` | Stricter on `contentSeqNo`, and on an update without its content. The reference and the replicas both use the product's patch code. Only `price` and `views` are checked independently, so a patch that corrupts `tags` would pass. |
+| `LogGroup` readmits former members, and returns the leadership to home | As strict: its rules of commits and majorities are unchanged. It models both steps, so these seeds do not test Raft's implementation of them. |
+| `Scenario`, `FaultInjector`, `PersistentFault` | As strict: the earlier seeds keep their topology, settings and fault kinds. |
+| `NodeLoss` uses `Topology.findDrainRefusal` | The same drains for a log in one region. Seed 1000000280 was fixed by a refusal in the product. That seed is outside the tested range, but `HomeMoveTest` asserts the refusal. |
+| `ClusterSimulationTest` | The 1,000 seeds keep their assertions. **The two new ranges lack the minimum of `exactReadCount`, and nothing requires that a `HOME_MOVE` is accepted or finishes.** `ZoneLoss` does require progress, replacement and recovery. |
+| The audit's rules and their tests | Stricter: `views` is part of each compared state, and a 400 for a script is a violation. It is read only from `_source`. A saved history may now lack any primitive field, not only `viewCount`. |
+| The audit's `Workload` | Increments take a fifth of the draws, and `AuditIT`'s rate is unchanged. So **every earlier kind is a fifth rarer:** deletes fall from 5% to 4% of the draws. |
+| `PlantedDefectTest`, `Checkers`, `PlacementFixture` | As strict: only signatures changed, or helper methods moved. |
+| `ClusterConfigTest`, `MembershipTest` | As strict for the new rule. A log node outside home is now valid, and its refusal under cluster version 0.3 is still asserted. The changed configuration row now expects the same error as the row above it. |
+| `RandomShards`, and the memory assertions of `ExecutorEquivalenceTest` | As strict: the limit, use and release are asserted for the one remaining budget. |
+| `ShardEquivalenceTest`, `ExhaustiveSearch` | New coverage. The rule for `brand` serves the assertion that every access method is used, and relaxes no comparison. **Metrics omit the sum,** which a tolerance would allow comparing. Expected sources and buckets come from the product's executor without access paths. |

@@ -24,5 +24,8 @@ gives each loss one hold, so `resume-writes` is final.
 The first is built for indexes without `allow_recreate`, and `BackupIT` tests it. The comparison of versions is not: exported versions need not be external ones, and then a lost delete after many updates would remove a real relisting.
 The second is not built. By then home has accepted writes for the whole cut, so a hold would stop every writer and restore no order.
 
-**A further reading,** by another independent model; not reproduced. After a 409, `load` repeats the delete without its version, also if that is the higher one. The tombstone then lacks the delete's external version.
-That matters only if the index later gets `allow_recreate`: a delayed write below that version then revives the id. A retry that keeps the version, and drops only the bound on `seq_no`, should come first.
+**A further reading,** by another independent model; not reproduced. After a 409, `load` repeated the delete without its version, also if that was the higher one.
+If the index later got `allow_recreate`, a delayed write below that version could revive the id.
+
+`85ceac89` closes that case, as a third independent model confirmed by reading. The first attempt keeps the version and has no bound on `seq_no`, so only a version conflict causes the unversioned retry.
+The stored external version is then at least the exported one, and the retry keeps it. Either way, the tombstone has the higher one. `BackupIT` covers the retry; no test covers a higher exported version over a later write.

@@ -4,7 +4,7 @@
 
 **How it showed.** Relays A and B published a point that C lacked. A went down, and D replaced it while B returned with an old disk. D merged B and C, B merged C and D, and each took the result as its floor.
 
-**Fix.** While the voting set has a joining relay, a merge is a floor only if two of its registers are complete. Otherwise the relay takes home's position. The joining relay needs a probe that it sent after its merge; a model reader found that condition missing, and it has no test of its own.
+**Fix.** While the voting set has a joining relay, a merge is a floor only if two of its registers are complete. Otherwise the relay takes home's position. The joining relay needs a probe that it sent after its merge, or after a handover.
 
 **Tests.** `HomeFloorTest.needsTheFloorOfHomeIfAPeerHasAnOldDiskDuringAReplacement`; `INCOMPLETE_MERGE` in the model.
 
@@ -12,6 +12,8 @@
 
 **Cost.** If a relay reboots during a replacement, and the region is then cut off, it answers 503 until it reaches home.
 
-**Second reading,** by an independent model; not reproduced. One case remains. After a merge, `RegisterRecovery.offerHomePosition` accepts the reply to a probe that a joining relay sent before the merge had fenced the old set.
-It takes the maximum with the merged register, which covers the points in between only if that register is a floor. So A and B can publish a point above the probed position, B can return with an old disk, and C and D can then answer below that point.
-B's restart and the merge must both fit within the probe's timeout of 3 s. A merge result should store its time and require a later probe, as `HandedOver` does.
+**Second reading,** by an independent model; not reproduced. The first fix let a joining relay accept the reply to a probe that it had sent before its merge fenced the old set.
+Within the probe's timeout of 3 s, A and B could publish a point above the probed position, B could return with an old disk, and C and D could then answer below that point.
+
+`85ceac89` closes that case, as a further independent model confirmed by reading. A merge result stores its time, and `RegisterRecovery.offerHomePosition` compares it with the probe's send time, which is the Spin model's order.
+The next probe follows within 100 ms. No test covers the condition. After `--force-recovery`, only one peer is fenced, so the bound assumes that the other peer and the leaving relay publish nothing.
