@@ -159,8 +159,12 @@ final class MaxRegister {
         if (votingSet.version() <= previous.version()) {
             return;
         }
+        boolean voteChanged = !votingSet.findVoter(localNode).equals(previous.findVoter(localNode));
+        if (voteChanged && localNode.equals(votingSet.joiningRelay())) {
+            store.setVoted(false);
+        }
         store.raiseVotingSet(votingSet);
-        if (!votingSet.findVoter(localNode).equals(previous.findVoter(localNode))) {
+        if (voteChanged) {
             LOG.info("the voting relays are {}", votingSet.listRelays());
             recovery.restartRecovery(votingSet.version());
         }
@@ -227,7 +231,7 @@ final class MaxRegister {
                         && durable.getIncarnation(localNode) >= minimumIncarnation;
                 if (current && !durable.voted()) {
                     // Otherwise the majority that holds the point could pass for two empty disks after a power loss.
-                    store.markVoted();
+                    store.setVoted(true);
                 }
                 return current && durable.voted();
             }

@@ -51,7 +51,7 @@ public final class RegisterProtocol {
      *
      * @param incarnations by relay, as this relay knows them
      * @param votingSet the newest that this relay knows
-     * @param empty whether the relay has answered no exchange since its disk was created
+     * @param empty whether the relay has answered no exchange since its disk was created, or since it last joined
      * @param complete whether the register has every tick that any process of this relay has confirmed
      * @param lagNanos the upper bound on the lag of {@code tick} when the reply was made, or null if none is known
      * @param laggingReplicas replicas that lack {@code tick}; a routing hint that no safety property depends on

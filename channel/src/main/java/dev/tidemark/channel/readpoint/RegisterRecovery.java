@@ -143,8 +143,11 @@ final class RegisterRecovery {
         overrideAvailable = false;
         witness.recordMerge(incarnation);
         // Two empty registers may be the majority that held the point. Then only home can bound it.
-        // During a replacement, so may any two that are incomplete: the joining relay's stands for one that is gone.
-        boolean isReplacing = getVotingSet().joiningRelay() != null;
+        // Until a joining relay has voted, so may any two that are incomplete: its register stands for one that is
+        // gone.
+        boolean isReplacing = values.stream()
+                .anyMatch(value ->
+                        value.empty() && value.relay().equals(getVotingSet().joiningRelay()));
         if (values.stream()
                         .filter(value -> value.empty() || (isReplacing && !value.complete()))
                         .count()

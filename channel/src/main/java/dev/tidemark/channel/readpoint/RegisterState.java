@@ -10,7 +10,7 @@ import java.util.TreeMap;
  *
  * @param tick the register's value
  * @param publishedTick a tick that a majority of the registers is known to have reached
- * @param voted whether the register has recovered on this disk. It is stored before the first answer to an exchange.
+ * @param voted whether the register has recovered on this disk since the relay last joined. It is stored before the first answer to an exchange.
  * @param epochId that of {@code tick}, as in {@link EpochTick}. The relay may lack the catalog of {@code tick}, or have another at its position.
  */
 record RegisterState(
@@ -54,8 +54,8 @@ record RegisterState(
                 epochId);
     }
 
-    RegisterState markVoted() {
-        return new RegisterState(tick, incarnations, votingSet, publishedTick, replayFloorSeqNo, true, epochId);
+    RegisterState withVoted(boolean hasVoted) {
+        return new RegisterState(tick, incarnations, votingSet, publishedTick, replayFloorSeqNo, hasVoted, epochId);
     }
 
     boolean includesIncarnations(Map<String, Long> otherIncarnations) {

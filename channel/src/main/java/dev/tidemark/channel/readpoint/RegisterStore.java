@@ -71,8 +71,8 @@ final class RegisterStore {
         updateState(pendingState.raiseVotingSet(votingSet));
     }
 
-    void markVoted() {
-        updateState(pendingState.markVoted());
+    void setVoted(boolean voted) {
+        updateState(pendingState.withVoted(voted));
     }
 
     private void updateState(RegisterState raised) {
