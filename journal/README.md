@@ -73,6 +73,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [search-peak](search-peak.md) | The first overload |
 | [search-cost](search-cost.md) | Fixed costs of a search, reused responses, and cost against data size |
 | [search-fixed-cost](search-fixed-cost.md) | The profile of moving a search, and what remains |
+| [cluster-cost](cluster-cost.md) | CPU per role of the new shard and attribute updates, beside 0.3.0 |
 | [batch-executor](batch-executor.md) | One executor for all queries |
 | [cached-reader](cached-reader.md) | The rejected alternative: Lucene's scorers on the cache |
 | [cache-warming](cache-warming.md) | Filling the cache before a cutover |

@@ -17,3 +17,6 @@ Within the probe's timeout of 3 s, A and B could publish a point above the probe
 
 `85ceac89` closes that case, as a further independent model confirmed by reading. A merge result stores its time, and `RegisterRecovery.offerHomePosition` compares it with the probe's send time, which is the Spin model's order.
 The next probe follows within 100 ms. No test covers the condition. After `--force-recovery`, only one peer is fenced, so the bound assumes that the other peer and the leaving relay publish nothing.
+
+**The first rule was too broad.** Simulation seed 26 cut the power of an isolated region whose joining relay had voted, but was not admitted yet. No register was complete, so the region answered nothing.
+The rule now applies only until the joining relay has voted, and a relay clears that mark when it joins. A power loss before that vote still waits for home. The model has no such mark, and no second reader has seen this change.
