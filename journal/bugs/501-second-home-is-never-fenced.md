@@ -17,7 +17,7 @@ and its term differs from the sender's by a skip. No Spin model or simulation co
 
 **Test.** `LogMembershipTest.fencesSparesWithLogsAndTopologiesFromBeforeTheMove`.
 
-**Remaining.** Writes that the second home acknowledges before the contact are lost; `docs/guarantees.md` lists that. The fence is not stored, so it is repeated after a restart.
+**Remaining.** Writes that the second home acknowledges before the contact are lost; the README lists that as an open bug. The fence is not stored, so it is repeated after a restart.
 The nodes of a removed region get none.
 
 **Second reading,** by an independent model that ran nothing. **The remaining loss is avoidable.** The restored nodes cannot tell this from a power loss during a cut, but it does not follow that they must take writes. They can wait in both cases,

@@ -374,7 +374,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [469](469-abandoned-log-begins-write-hold.md) | fixed | stall | One log node with an abandoned disk begins a write hold. | `homelog_newer_disk_after_rollback_loses_writes` |
 | [480](480-restore-resets-voting-sets.md) | fixed | stall | A restore with `--replace-topology` reset the voting sets of surviving regions. | BackupTest |
 | [500](500-spares-elect-second-leader.md) | fixed | stall | After a move of home, spare log nodes with older logs elect a second leader. | LogMembershipTest |
-| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes for ever; it is now fenced on contact. Remaining, and shown impossible (move to the limits): its writes before the contact are lost. | LogMembershipTest |
+| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes for ever; it is now fenced on contact. Remaining, and avoidable: its writes before the contact are lost. | LogMembershipTest |
 | [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement could lower the watermark. | HomeFloorTest |
 
 ## Limits for which no fix is known
