@@ -27,6 +27,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [write-hold](write-hold.md) | Holding writes after a restore |
 | [cluster-version](cluster-version.md) | One committed version, and how earlier builds are refused |
 | [small-records](small-records.md) | Attribute updates without their source; their rule in a backfill; scripts |
+| [attribute-updates-test](attribute-updates-test.md) | An independent test of attribute updates, increments and the new shard |
 | [recovery-fixes-test](recovery-fixes-test.md) | An independent test of the recovery and update fixes |
 
 | replication | topic |

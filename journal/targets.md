@@ -21,7 +21,7 @@
 
 ## Next, in order
 
-1. Remove the loss of [501](bugs/501-second-home-is-never-fenced.md); its file has a design. Model the fixes of 500 and 501. Explain the 15 s without a saved write in T25's third run, and fix 410.
+1. Remove the loss of [501](bugs/501-second-home-is-never-fenced.md); its file has a design. Model the fixes of 500 and 501. Explain the 15 s without a saved write in T25's third run, and fix 410. Settle the two [observations on hidden fields](attribute-updates-test.md).
 2. Verify: neither the five-region campaign nor the whole script set has run since 0.3.0. No tester has tried parity, or the fixes of 304, 330, 373, 465 to 468, 500, 501 and 520. [test-changes](test-changes.md) lists gaps in the simulation's checks.
 3. Profile an index node under the marketplace mix: it takes about twice the CPU of the shard alone, and both versions refuse searches beside idle cores. Then the cost per segment, and 20 million listings.
 4. The leader's CPU (T24, T25); the merge policy, which merges 23 to 40% more than its predecessor; a search's fixed cost.
