@@ -9,3 +9,17 @@ That machine cannot hold the full size: three stores and one index copy need abo
 
 The smallest cluster that answers it has one region and one copy: 3 log nodes and 3 index nodes of 8 cores, 3 nodes of 4 cores with a relay and a gateway, and a generator of 8; 68 cores.
 One copy is a quarter of the regional peak, so it should hold 11,250 searches/s beside all 30,000 writes/s.
+
+**Answer, for `25b704aa`: it held 7,480.** The machines were virtual, with TLS over tunnels that use their cores, and their hosts withheld up to 3 cores of one. Each row is one run on the same load of 255 s,
+in 3 shards of 8.8 GB, with `--increment-rate`, so a fifth of the searches use `views`. No check found a wrong answer.
+
+| offered beside 30,000 writes/s | served | search p50, p99, ms | lag without a WAN: p50, p99.9, maximum | one shard's search threads, µs per search |
+| --- | --- | --- | --- | --- |
+| 4,000 searches/s, 40 s | All | 27, 60 | 91, 170, 193 | 970 |
+| 11,250 searches/s, 28 s | 7,480 | 191, 279 | 262, 404, 430 | 795, on the node that saturated |
+| 2,000 searches/s and 100,000 increments/s, 30 s | All | 30, 338 | 187, 1,131, 1,802 | 980 |
+
+- **The refusals beside idle cores did not repeat.** The slowest index node had 0.4 idle cores, and with one copy it limits the others.
+- **The shard had 21 segments,** while applying, flushing and merging took only 0.4 to 0.6 cores. More merging is affordable.
+- **Reading rows at random took 16% of the search threads,** two thirds of it to filter the candidates of a text query. Opening matchers took 12%, and live frequencies 10%.
+- **Increments did not stall with a disk per node.** The leader was near saturation at 6.0 cores, of which its workers took 3.1, and the tail of the lag precedes the acknowledgement.
