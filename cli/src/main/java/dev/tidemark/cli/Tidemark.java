@@ -32,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             NodeCommand.class,
             BootstrapCommand.class,
             LoadCommand.class,
+            ChangesCommand.class,
             StatusCommand.class,
             ClusterCommand.class,
             RebuildCommand.class,

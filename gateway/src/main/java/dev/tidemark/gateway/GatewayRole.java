@@ -17,6 +17,7 @@ import dev.tidemark.gateway.admin.MembershipRoutes;
 import dev.tidemark.gateway.admin.RebuildRoutes;
 import dev.tidemark.gateway.admin.SettingsRoutes;
 import dev.tidemark.gateway.admin.WriteHoldRoutes;
+import dev.tidemark.gateway.changes.ChangeRoutes;
 import dev.tidemark.gateway.http.HttpServer;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.monitoring.MonitoringRoutes;
@@ -48,10 +49,13 @@ public final class GatewayRole implements AutoCloseable {
             HomeSettings.REPLICAS_BY_REGION,
             HomeSettings.REPLACE_AFTER);
 
-    private final ExecutorService workers = createWorkers("http-worker-");
+    private final ExecutorService workers = createWorkers("http-worker-", 1);
 
     /** A read can occupy a worker for its whole timeout, which must not delay writes. */
-    private final ExecutorService readWorkers = createWorkers("read-worker-");
+    private final ExecutorService readWorkers = createWorkers("read-worker-", 1);
+
+    /** Consumers that catch up would use every core, so they get a quarter. */
+    private final ExecutorService changeWorkers = createWorkers("change-worker-", 4);
 
     private final VerifyRoutes verification;
     private final HttpServer server;
@@ -67,6 +71,7 @@ public final class GatewayRole implements AutoCloseable {
         ReadOperations reads = new ReadOperations(context, reader, readWorkers);
         routes.addAll(new ReadRoutes(reads, protocol).listRoutes());
         routes.addAll(new WriteRoutes(context, home, reads, waiter, workers).listRoutes());
+        routes.addAll(new ChangeRoutes(context, reader, protocol, changeWorkers).listRoutes());
         routes.addAll(new ClusterRoutes(context, home, reader).listRoutes());
         routes.addAll(new MonitoringRoutes(context, workers).listRoutes());
         routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol, context.settings(), workers).listRoutes());
@@ -99,9 +104,9 @@ public final class GatewayRole implements AutoCloseable {
         return new GatewayRole(context, home, RegionReadExecutor.start(context, home, ForkJoinPool.commonPool()));
     }
 
-    private static ExecutorService createWorkers(String namePrefix) {
+    private static ExecutorService createWorkers(String namePrefix, int coresPerThread) {
         return Executors.newFixedThreadPool(
-                Math.max(2, Runtime.getRuntime().availableProcessors()),
+                Math.max(2, Runtime.getRuntime().availableProcessors() / coresPerThread),
                 Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
     }
 
@@ -115,5 +120,6 @@ public final class GatewayRole implements AutoCloseable {
         verification.close();
         workers.shutdown();
         readWorkers.shutdown();
+        changeWorkers.shutdown();
     }
 }

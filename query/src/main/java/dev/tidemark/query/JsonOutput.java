@@ -99,7 +99,7 @@ public final class JsonOutput implements AutoCloseable {
     }
 
     /** {@code json} must not change until the object is complete. */
-    void writeRawValue(BytesRef json) {
+    public void writeRawValue(BytesRef json) {
         countBytes(json.length);
         // The empty value makes the generator write the separator and advance its state.
         generator.writeRawValue("");

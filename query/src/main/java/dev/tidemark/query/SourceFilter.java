@@ -3,6 +3,7 @@ package dev.tidemark.query;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.mapping.Schema;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,15 @@ public record SourceFilter(
 
     public static SourceFilter createMappingFilter(Schema schema) {
         return new SourceFilter(true, schema.getSourceIncludes(), schema.getSourceExcludes());
+    }
+
+    /** Returns the {@code _source} filter of the generation that is pending in {@code region}, or null if none hides a field. */
+    public static @Nullable SourceFilter findPendingMappingFilter(IndexMetadata index, String region) {
+        return index.findPendingGeneration(region)
+                .map(generation -> Schema.of(generation.layout()))
+                .filter(Schema::hidesFields)
+                .map(SourceFilter::createMappingFilter)
+                .orElse(null);
     }
 
     public SourceFilter withPendingMappingFilter(@Nullable SourceFilter filter) {
@@ -95,7 +105,7 @@ public record SourceFilter(
         }
     }
 
-    private boolean hasPatterns() {
+    public boolean hasPatterns() {
         return !includes.isEmpty() || !excludes.isEmpty();
     }
 
@@ -113,7 +123,8 @@ public record SourceFilter(
         return pendingMappingFilter == null ? filtered : pendingMappingFilter.filterSource(filtered, deadlineCheck);
     }
 
-    byte[] filterSource(byte[] source, Runnable deadlineCheck) {
+    /** Applies only this filter's own patterns. */
+    public byte[] filterSource(byte[] source, Runnable deadlineCheck) {
         if (!hasPatterns()) {
             return source;
         }

@@ -93,6 +93,8 @@ public final class RelayRole implements AutoCloseable {
         log.setSyncListener(checkpoint -> observer.onSyncedTick(checkpoint.tick()));
         context.endpoint().onRequest(DeleteScan.class, context.loop(), (_, scan) -> scan.readPage(log));
         context.endpoint().onRequest(CatalogLookup.class, context.loop(), (_, lookup) -> lookup.readCatalog(log));
+        BatchService batches = new BatchService(log, context.loop());
+        context.endpoint().onRequest(BatchRequest.class, context.loop(), (_, request) -> batches.readPage(request));
         RelayFeed feed = new RelayFeed(context, log, observer);
         observer.onSyncedTick(log.getCheckpoint().tick());
         linkStatus = feed.getLinkStatus();

@@ -58,11 +58,15 @@ public record AttributePatch(List<AttributeValue> values) {
             oldOffset = scanner.getValueEnd();
             newOffset = ScalarScanner.findScalarEnd(newSource, newStart);
             String fieldName = scanner.buildPath();
-            if (values.size() == MAX_FIELD_COUNT || fieldName.length() > MAX_FIELD_NAME_LENGTH) {
+            int keyDotMask = fieldName.indexOf('.') < 0 ? 0 : scanner.computeKeyDotMask();
+            if (values.size() == MAX_FIELD_COUNT || keyDotMask < 0 || fieldName.length() > MAX_FIELD_NAME_LENGTH) {
                 return null;
             }
             values.add(new AttributeValue(
-                    fieldName, scanner.getValueIndex(), Arrays.copyOfRange(newSource, newStart, newOffset)));
+                    fieldName,
+                    scanner.getValueIndex(),
+                    Arrays.copyOfRange(newSource, newStart, newOffset),
+                    keyDotMask));
         }
     }
 

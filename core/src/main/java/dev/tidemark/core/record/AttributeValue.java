@@ -2,7 +2,9 @@ package dev.tidemark.core.record;
 
 import dev.tidemark.core.JsonStrings;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +14,25 @@ import org.jspecify.annotations.Nullable;
  * @param fieldName the field's dotted path
  * @param valueIndex the literal's rank among the source's scalar values, from 0, which no attribute update changes
  * @param literal the value as UTF-8 JSON, with its quotes if it is a string; never {@code null}
+ * @param keyDotMask bit N is set if dot N of {@code fieldName} is inside a key of the source, instead of between two
  */
-public record AttributeValue(String fieldName, int valueIndex, byte[] literal) {
+public record AttributeValue(String fieldName, int valueIndex, byte[] literal, int keyDotMask) {
     public static final int MAX_LITERAL_BYTES = 64;
+
+    public AttributeValue(String fieldName, int valueIndex, byte[] literal) {
+        this(fieldName, valueIndex, literal, 0);
+    }
+
+    /** Returns the keys that lead to the value in the source, outermost first. */
+    public List<String> listKeys() {
+        List<String> keys = new ArrayList<>();
+        String[] parts = fieldName.split("\\.", -1);
+        for (int i = 0; i < parts.length; i++) {
+            boolean continuesKey = i > 0 && (keyDotMask & (1 << (i - 1))) != 0;
+            keys.add(continuesKey ? keys.removeLast() + "." + parts[i] : parts[i]);
+        }
+        return keys;
+    }
 
     public boolean isQuoted() {
         return literal[0] == '"';

@@ -93,6 +93,20 @@ final class ScalarScanner {
         return path;
     }
 
+    /** Returns the {@link AttributeValue#keyDotMask} of the current value, which is outside any array, or -1 if its path has over 31 dots. */
+    int computeKeyDotMask() {
+        int mask = 0;
+        int dotCount = 0;
+        for (int level = 0; level < depth; level++) {
+            dotCount += level == 0 ? 0 : 1;
+            String key = decodeKey(keyOffsets[level]);
+            for (int offset = key.indexOf('.'); offset >= 0; offset = key.indexOf('.', offset + 1)) {
+                mask |= 1 << dotCount++;
+            }
+        }
+        return dotCount < Integer.SIZE ? mask : -1;
+    }
+
     private String decodeKey(int offset) {
         return JsonStrings.decodeString(json, offset, JsonStrings.skipString(json, offset));
     }

@@ -36,7 +36,7 @@ public interface RegionReader {
                 .thenApply(result -> result instanceof ReadResult.Success<Boolean> success && success.value());
     }
 
-    private static ShardGetRequest createEmptyLookup(long watermark, List<ShardId> shards) {
+    static ShardGetRequest createEmptyLookup(long watermark, List<ShardId> shards) {
         return new ShardGetRequest(
                 watermark,
                 shards.stream()

@@ -6,13 +6,14 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.query.SourceFilter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The URL parameters of a read, or the header line of an {@code _msearch} item. Not thread-safe. */
-final class ReadParameters {
+public final class ReadParameters {
     private static final List<String> BODY_PARAMETERS =
             List.of("from", "size", "timeout", "track_total_hits", "track_scores", "version", "seq_no_primary_term");
 
@@ -44,6 +45,11 @@ final class ReadParameters {
                     400, "json_parse_exception", "the request body is not valid JSON: " + e.getOriginalMessage());
         }
         throw new ApiException(400, "parsing_exception", "the request body must be a JSON object");
+    }
+
+    /** Parses {@code _source}, {@code _source_includes} and {@code _source_excludes}, and ignores other parameters. */
+    public static SourceFilter parseSourceFilter(Map<String, String> parameters) {
+        return Objects.requireNonNullElse(new ReadParameters(parameters).findSourceFilter(), SourceFilter.ALL);
     }
 
     static String requireSingleIndex(@Nullable String indexName) {

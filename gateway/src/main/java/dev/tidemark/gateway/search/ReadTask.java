@@ -3,7 +3,6 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.query.SourceFilter;
 import dev.tidemark.transport.RoleContext;
@@ -98,11 +97,7 @@ final class ReadTask {
     /** Returns the {@code _source} filter of the generation that is pending in this region, or null if none hides a field. */
     @Nullable
     SourceFilter findPendingMappingFilter(IndexMetadata index) {
-        return index.findPendingGeneration(region)
-                .map(generation -> Schema.of(generation.layout()))
-                .filter(Schema::hidesFields)
-                .map(SourceFilter::createMappingFilter)
-                .orElse(null);
+        return SourceFilter.findPendingMappingFilter(index, region);
     }
 
     void requireAdminRole(String feature) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** The result of a read, rendered once the read point's freshness is known. */
-interface ResponseWriter {
+public interface ResponseWriter {
     /** {@code memoryReserver} receives the bytes of heap that the body is about to take, and may throw. */
     ReadResponse writeResponse(ReadPoint point, LongConsumer memoryReserver);
 

@@ -39,6 +39,7 @@ final class AuditSession implements AutoCloseable {
     private final Workload workload;
     private final ReadClient readClient = new ReadClient(recorder, index);
     private final Traffic traffic;
+    private final ChangeConsumers consumers;
     private final ScheduledExecutorService rebuildScheduler = Executors.newScheduledThreadPool(2);
 
     /** Creates the index, and returns once every gateway serves it. */
@@ -64,6 +65,8 @@ final class AuditSession implements AutoCloseable {
                 new SnapshotClient(recorder, readClient, alias),
                 new RepeatClient(recorder, readClient),
                 options.seed + 2);
+        consumers = new ChangeConsumers(
+                recorder, readClient, index, clusterVersion.isAtLeast(ClusterVersion.V0_4) ? gateways : List.of());
     }
 
     private ClusterVersion fetchClusterVersion(RestTarget target) throws IOException {
@@ -99,6 +102,7 @@ final class AuditSession implements AutoCloseable {
 
     void startTraffic() {
         traffic.startRequests(gateways, options.writeRate, options.readRate);
+        consumers.startRequests();
         long intervalNanos = options.rebuildInterval.toNanos();
         if (intervalNanos > 0) {
             var _ = rebuildScheduler.scheduleWithFixedDelay(
@@ -137,6 +141,10 @@ final class AuditSession implements AutoCloseable {
                 && requireResolved(Promise.CONVERGENCE, context, admin::findUnfinishedRebuild)) {
             requireResolved(Promise.CONVERGENCE, context, () -> admin.findVerifyProblem(options.recoveryTimeout));
         }
+        consumers.close();
+        requireResolved(
+                Promise.CONVERGENCE, context, () -> consumers.findLaggingConsumer(workload.getAcknowledgedSeqNo()));
+        consumers.checkSavedWrites();
         Map<String, List<Gateway>> gatewaysByRegion = gateways.stream().collect(Collectors.groupingBy(Gateway::region));
         long deadlineNanos = System.nanoTime() + options.recoveryTimeout.toNanos();
         try (ExecutorService executor = Executors.newFixedThreadPool(
@@ -167,6 +175,7 @@ final class AuditSession implements AutoCloseable {
 
     @Override
     public void close() {
+        consumers.close();
         rebuildScheduler.close();
         traffic.stopWrites();
         traffic.stopReads();

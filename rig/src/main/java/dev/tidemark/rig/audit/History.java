@@ -22,6 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Everything that an audit sent and received.
  *
+ * @param consumerReads the states of the replicas that consumers of the change feed keep; a history of release 0.3.0 has none
  * @param layoutsByGeneration the layout of each generation whose creation was acknowledged
  * @param recordedTallies the checks that were made while recording
  */
@@ -30,6 +31,7 @@ record History(
         Limits limits,
         List<Write> writes,
         List<Read> reads,
+        List<Read> consumerReads,
         List<Refresh> refreshes,
         Map<Long, Integer> layoutsByGeneration,
         List<Episode> episodes,
@@ -43,6 +45,10 @@ record History(
             // A document state of release 0.3.0 has no viewCount.
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .build();
+
+    History {
+        consumerReads = Objects.requireNonNullElse(consumerReads, List.of());
+    }
 
     /**
      * With a {@code maxLagNanos} of 0, lag and availability are reported and not checked.

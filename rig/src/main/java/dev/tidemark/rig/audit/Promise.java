@@ -23,6 +23,8 @@ public enum Promise {
     ONE_GENERATION("P5 one generation answers a search"),
     EXACT_PREVIEW("P5 a preview has its own layout and the same documents"),
     REGION_ROLLBACK("P5 the rollback of a region raises its generation"),
+    CHANGE_FEED("the feed has each change once, in order, once searchable"),
+    CHANGES_EXPIRED("an expired cursor gets changes_expired_exception"),
     RESPONSE_FORMAT("statuses, labels and sources are as documented"),
     RECOVERY("nodes stay up, and recover unattended"),
     CONVERGENCE("regions converge, rebuilds end, verify is clean");

@@ -41,6 +41,11 @@ record Read(Query query, Call call, @Nullable Label label, Content content, Stri
         return requireLabel().watermark();
     }
 
+    /** Returns whether this is the state of a {@link ChangeConsumer}, which is exact at its watermark but trails real time. */
+    boolean isFromConsumer() {
+        return requireLabel().generation() == NONE;
+    }
+
     boolean isAnswered() {
         return label != null && call.status() != 412;
     }

@@ -201,7 +201,7 @@ final class ReadClient {
         return new Content(List.copyOf(states), layoutMask, count, tokenSum);
     }
 
-    private DocumentState parseState(int document, JsonNode result) {
+    DocumentState parseState(int document, JsonNode result) {
         JsonNode source = result.required("_source");
         DocumentState state = new DocumentState(
                 true,

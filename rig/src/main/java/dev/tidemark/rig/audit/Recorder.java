@@ -20,6 +20,7 @@ final class Recorder {
 
     final Queue<Write> writes = new ConcurrentLinkedQueue<>();
     final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+    final Queue<Read> consumerReads = new ConcurrentLinkedQueue<>();
     final Queue<History.Refresh> refreshes = new ConcurrentLinkedQueue<>();
     final Queue<History.Episode> episodes = new ConcurrentLinkedQueue<>();
     final Map<Long, Integer> layoutsByGeneration = new ConcurrentHashMap<>();
@@ -58,6 +59,7 @@ final class Recorder {
                 limits,
                 List.copyOf(writes),
                 List.copyOf(reads),
+                List.copyOf(consumerReads),
                 List.copyOf(refreshes),
                 Map.copyOf(layoutsByGeneration),
                 List.copyOf(episodes),

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Checks the contents of responses against the writes, one group of documents at a time. */
 final class StateChecker {
@@ -30,7 +31,7 @@ final class StateChecker {
                 history.limits().allowRecreate(), history.limits().clusterVersion());
         writesByDocument = history.writes().stream()
                 .collect(groupingBy(write -> write.operation().document()));
-        readsByGroup = history.reads().stream()
+        readsByGroup = Stream.concat(history.reads().stream(), history.consumerReads().stream())
                 .filter(Read::isAnswered)
                 .collect(groupingBy(read -> read.query().group()));
     }
@@ -58,6 +59,7 @@ final class StateChecker {
                     sample.state().token(), sample.state().seqNo()));
             checkRefusedWrites(writes, observedSeqNos);
             samples.stream()
+                    .filter(sample -> !sample.read().isFromConsumer())
                     .collect(groupingBy(sample -> sample.read().call().region()))
                     .values()
                     .forEach(this::checkVersionOrder);

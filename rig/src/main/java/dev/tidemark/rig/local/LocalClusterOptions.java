@@ -72,6 +72,12 @@ public final class LocalClusterOptions {
             description = "Each node's maximum heap (default: ${DEFAULT-VALUE}).")
     String heap = "1g";
 
+    @Option(
+            names = "--first-port",
+            paramLabel = "PORT",
+            description = "The first of up to 512 ports (default: a free block).")
+    int firstPort;
+
     public LocalClusterSpec.Builder toSpecBuilder() {
         String[] bounds = roundTrips.split("\\.\\.", 2);
         LocalClusterSpec.Builder builder = LocalClusterSpec.builder()
@@ -81,6 +87,7 @@ public final class LocalClusterOptions {
                 .indexNodeCount(indexNodeCount)
                 .separateRoles(separateRoles)
                 .heap(heap)
+                .firstPort(firstPort)
                 .roundTrips(
                         parseOption("--rtt", bounds[0], Units::parseDuration),
                         parseOption("--rtt", bounds[bounds.length - 1], Units::parseDuration))

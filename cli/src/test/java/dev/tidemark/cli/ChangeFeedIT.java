@@ -1,0 +1,162 @@
+package dev.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The change feed and its command, on real processes. The audit covers faults and several regions. */
+class ChangeFeedIT {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start(
+                "change-feed",
+                LocalClusterSpec.builder()
+                        .regionCount(1)
+                        .heap("512m")
+                        .firstPort(Integer.getInteger("firstPort", 0))
+                        .setting("channel.retention_bytes", "1mb"));
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void returnsEachChangeOnceWithPatchesInTheShapeOfTheSource() throws IOException {
+        cluster.createIndex("items", "");
+        cluster.createIndex("others", "");
+        String cursor = execute("GET /items/_changes", "").required("cursor").asString();
+        execute("PUT /items/_doc/a%22%C3%A9", "{'price':9,'a':{'b.c':1}}");
+        execute("PUT /others/_doc/b", "{}");
+        execute("PUT /items/_doc/a%22%C3%A9", "{'price':9,'a':{'b.c':2}}");
+        execute("DELETE /items/_doc/a%22%C3%A9?refresh=true", "");
+
+        for (String expected : List.of(
+                "{'_id':'a\\'é','_version':1,'op':'index','_source':{'price':9,'a':{'b.c':1}}}",
+                "{'_id':'a\\'é','_version':2,'op':'update','doc':{'a':{'b.c':2}}}",
+                "{'_id':'a\\'é','_version':3,'op':'delete'}")) {
+            JsonNode page = execute("GET /items/_changes?size=1&cursor=" + cursor, "");
+            assertThat(page.required("changes")).hasSize(1);
+            assertThat(((ObjectNode) page.at("/changes/0")).without("_seq_no").toString())
+                    .isEqualTo(expected.replace('\'', '"'));
+            cursor = page.required("cursor").asString();
+        }
+
+        execute("PUT /others/_doc/c?refresh=true", "{}");
+        JsonNode idlePage = execute("GET /items/_changes?wait=100ms&cursor=" + cursor, "");
+        assertThat(idlePage.required("changes")).isEmpty();
+        assertThat(idlePage.required("cursor").asString()).isNotEqualTo(cursor);
+
+        CompletableFuture<RestResponse> poll = cluster.getTarget(TestCluster.HOME)
+                .send(RestRequest.create("GET", "/items/_changes?wait=1m&_source=false&cursor=" + cursor));
+        execute("PUT /others/_doc/d?refresh=true", "{}");
+        assertThat(poll).isNotDone();
+        execute("PUT /items/_doc/e", "{'price':1}");
+        assertThat(poll.join().requireJson().at("/changes/0").propertyNames())
+                .containsExactly("_seq_no", "_id", "_version", "op");
+    }
+
+    @Test
+    void hidesFieldsThatAreOrWereHidden() throws IOException {
+        execute("PUT /users", "{'mappings':{'_source':{'excludes':['earlier']}}}");
+        execute("PUT /users/_doc/1", "{'name':1,'earlier':1,'later':1}");
+        execute("POST /users/_update/1", "{'doc':{'name':2,'earlier':2,'later':2}}");
+        execute(
+                "POST /users/_rebuild",
+                "{'mappings':{'_source':{'excludes':['later']}},'confirm_field_changes':['_source']}");
+        TestCluster.waitFor("the cutover")
+                .until(() -> execute("GET /users/_count", "")
+                                .at("/_replication/generation")
+                                .asInt()
+                        == 2);
+        execute("PUT /users/_doc/2?refresh=true", "{'name':3,'earlier':3,'later':3}");
+
+        JsonNode changes = execute("GET /users/_changes?after_seq_no=0", "").required("changes");
+        assertThat(changes.findValuesAsString("name")).containsExactly("1", "2", "3");
+        assertThat(changes.findValuesAsString("earlier")).containsExactly("3");
+        assertThat(changes.findValues("later")).isEmpty();
+        assertThat(execute("GET /users/_changes?after_seq_no=0&_source=later", "")
+                        .findValues("_source"))
+                .hasSize(2)
+                .allMatch(JsonNode::isEmpty);
+    }
+
+    @Test
+    void expiresCursorsOfARestoredOrRecreatedIndex() throws IOException {
+        cluster.createIndex("orders", "");
+        JsonNode page = execute("GET /orders/_changes", "");
+        String request =
+                "GET /orders/_changes?cursor=" + page.required("cursor").asString();
+        execute("DELETE /orders", "");
+        assertThat(sendRequest(request, "").status()).isEqualTo(404);
+
+        execute(
+                "POST /_deleted_indices/"
+                        + execute("GET /_deleted_indices", "")
+                                .at("/indices/0/uuid")
+                                .asString() + "/_restore",
+                "");
+        checkExpired(request);
+        checkExpired("GET /orders/_changes?after_seq_no=" + page.required("cursor_seq_no"));
+        checkExpired("GET /orders/_changes?after_seq_no=0");
+
+        execute("DELETE /orders", "");
+        cluster.createIndex("orders", "");
+        checkExpired(request);
+        for (String parameters : List.of("cursor=AAAA", "size=0", "wait=1h", "after_seq_no=-1")) {
+            assertThat(sendRequest("GET /orders/_changes?" + parameters, "").describe())
+                    .contains("400", "[" + parameters.substring(0, parameters.indexOf('=')) + "]");
+        }
+    }
+
+    @Test
+    void printsDocumentsAndResumesAtTheCursorFile(@TempDir Path directory) throws IOException {
+        cluster.createIndex("notes", "");
+        execute("PUT /notes/_doc/1?refresh=true", "{'price':\n1.50}");
+        String command = "changes --index notes --from-start --no-follow --url "
+                + cluster.getProcesses()
+                        .getEndpoints()
+                        .getRegion(TestCluster.HOME)
+                        .gateways()
+                        .getFirst();
+        String cursorOption = "--cursor-file=" + directory.resolve("cursor");
+        assertThat(ToolCommandsIT.runCommand(0, command, cursorOption))
+                .hasLineCount(1)
+                .contains("\"op\":\"index\",\"_source\":{\"price\": 1.50}");
+
+        execute("DELETE /notes/_doc/1?refresh=true", "");
+        assertThat(ToolCommandsIT.runCommand(0, command, cursorOption))
+                .hasLineCount(1)
+                .contains("\"op\":\"delete\"");
+        assertThat(ToolCommandsIT.runCommand(0, command, cursorOption)).isEmpty();
+    }
+
+    private static void checkExpired(String requestLine) throws IOException {
+        assertThat(sendRequest(requestLine, "").describe()).contains("410: changes_expired_exception");
+    }
+
+    private static JsonNode execute(String requestLine, String body) throws IOException {
+        return sendRequest(requestLine, body).requireJson();
+    }
+
+    private static RestResponse sendRequest(String requestLine, String body) throws IOException {
+        String[] parts = requestLine.split(" ", 2);
+        return cluster.getTarget(TestCluster.HOME)
+                .execute(RestRequest.create(parts[0], parts[1], body.replace('\'', '"')));
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tidemark.gateway.changes;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Checksums;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+
+/**
+ * A consumer's position: it has every change of one index through {@code seqNo}. It names no region, node or generation.
+ *
+ * @param indexStartSeqNo the index's {@link IndexMetadata#getStartSeqNo}, which a restore changes
+ * @param epochId the epoch of {@code seqNo}; 0 for a position from {@code after_seq_no} that no region has confirmed yet
+ */
+record ChangeCursor(long indexStartSeqNo, long seqNo, long epochId) {
+    private static final byte FORMAT_VERSION = 1;
+    private static final int CHECKSUM_OFFSET = 1 + 3 * Long.BYTES;
+    private static final int ENCODED_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
+
+    static ChangeCursor decodeCursor(String text) {
+        byte[] bytes = Base64.getUrlDecoder().decode(text);
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        if (bytes.length != ENCODED_BYTES
+                || buffer.get() != FORMAT_VERSION
+                || buffer.getInt(CHECKSUM_OFFSET) != computeChecksum(bytes)) {
+            throw new IllegalArgumentException("expected the [cursor] of an earlier response");
+        }
+        return new ChangeCursor(buffer.getLong(), buffer.getLong(), buffer.getLong());
+    }
+
+    String encodeCursor() {
+        ByteBuffer buffer = ByteBuffer.allocate(ENCODED_BYTES)
+                .put(FORMAT_VERSION)
+                .putLong(indexStartSeqNo)
+                .putLong(seqNo)
+                .putLong(epochId);
+        buffer.putInt(computeChecksum(buffer.array()));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(buffer.array());
+    }
+
+    private static int computeChecksum(byte[] bytes) {
+        return (int) Checksums.computeCrc32c(bytes, 0, CHECKSUM_OFFSET);
+    }
+
+    ChangeCursor advanceTo(long newSeqNo, History history) {
+        return new ChangeCursor(indexStartSeqNo, newSeqNo, history.findEpochId(newSeqNo));
+    }
+
+    /** Throws status 410 if {@code history} contradicts this position. A region that is only behind it may lack its epoch. */
+    void checkHistory(History history, long watermark) {
+        boolean comparable = epochId != 0 && (seqNo <= watermark || history.containsEpoch(epochId));
+        if (comparable && history.findEpochId(seqNo) != epochId) {
+            throw createLostHistoryError(seqNo);
+        }
+        if (seqNo <= history.reseedSeqNo()) {
+            throw createExpiredError("the region was re-seeded after seq_no " + seqNo);
+        }
+    }
+
+    /** Throws status 410 unless {@code index} is the one that existed at this position. */
+    void checkIndex(IndexMetadata index) {
+        if (indexStartSeqNo != index.getStartSeqNo() || seqNo < indexStartSeqNo) {
+            throw createExpiredError("the position at seq_no " + seqNo + " does not belong to the index ["
+                    + index.name() + "] that was created or restored at seq_no " + index.getStartSeqNo());
+        }
+    }
+
+    static ApiException createLostHistoryError(long seqNo) {
+        return createExpiredError(
+                "seq_no " + seqNo + " belongs to another history than this region's, as after a restore of home");
+    }
+
+    static ApiException createExpiredError(String cause) {
+        return new ApiException(
+                410,
+                "changes_expired_exception",
+                cause + "; read the index at a point in time, and pass its watermark as [after_seq_no]");
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tidemark.gateway.changes;
+
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.gateway.region.RegionWaiter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Polls the read point for all waiting consumers together, and only while there is one. Thread-safe. */
+final class WatermarkMonitor {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+    private final RegionWaiter region;
+    private final EventLoop loop;
+
+    // Confined to the loop.
+    private final Map<CompletableFuture<Void>, Long> seqNosByWaiter = new HashMap<>();
+    private long watermark;
+    private boolean polling;
+
+    WatermarkMonitor(RegionWaiter region, EventLoop loop) {
+        this.region = region;
+        this.loop = loop;
+    }
+
+    /** Completes once the watermark is above {@code seqNo}, or after {@code timeout}. Cancelling the result ends the wait. */
+    CompletableFuture<Void> awaitAdvance(long seqNo, Duration timeout) {
+        CompletableFuture<Void> waiter = new CompletableFuture<>();
+        loop.execute(() -> {
+            seqNosByWaiter.put(waiter, seqNo);
+            EventLoop.Timer timer = loop.schedule(timeout, () -> waiter.complete(null));
+            waiter.whenCompleteAsync(
+                    (_, _) -> {
+                        timer.cancel();
+                        seqNosByWaiter.remove(waiter);
+                    },
+                    loop);
+            if (!polling) {
+                watermark = 0;
+                pollWatermark();
+            } else if (watermark > seqNo) {
+                waiter.complete(null);
+            }
+        });
+        return waiter;
+    }
+
+    private void pollWatermark() {
+        polling = !seqNosByWaiter.isEmpty();
+        if (polling) {
+            region.fetchReadPoint()
+                    .whenCompleteAsync(
+                            (point, failure) -> {
+                                if (failure == null && point.tick().seqNo() != watermark) {
+                                    watermark = point.tick().seqNo();
+                                    seqNosByWaiter.forEach((waiter, seqNo) -> {
+                                        if (watermark > seqNo) {
+                                            waiter.complete(null);
+                                        }
+                                    });
+                                }
+                                loop.schedule(POLL_INTERVAL, this::pollWatermark);
+                            },
+                            loop);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+# The change feed
+
+## The problem
+
+A service could not follow an index. Polling by `_seq_no` misses deletes, which are what a cache purge needs. Each relay already stores every change
+in order, but its event loop and disk threads also carry the read point, so consumers must cost them almost nothing.
+
+## Where records are decoded
+
+| option | cost for 20 consumers | verdict |
+| --- | --- | --- |
+| The relay filters for each request, as `DeleteScan` does | 20 decompressions of the stream on the log's disk threads | Not built: it would delay the syncs. |
+| Each gateway subscribes as a shard does | One stream, but a consumer behind the cache needs a second path | Not built |
+| The gateway fetches compressed batches on demand, and renders each once | One lookup per tick and gateway at the relay, and one array copy per change and consumer | Chosen |
+
+A relay runs one disk read for consumers at a time. A `ChangeBatch` is six flat arrays, so the cache adds few objects for a young collection to copy.
+
+## Decisions
+
+- **The cursor** is the index's start position, a `seq_no` and its epoch. The epoch tells a restored home from the original. A bare `after_seq_no` has none, but a
+  restore skips the positions that the lost history may have used, and a position inside such a batch gets 410.
+- **The watermark is not enough.** The read point passes a lost or restored shard, whose searches get 503. So each watermark costs one empty lookup on the index's shards, which all consumers of a gateway share.
+- **410 needs a majority.** One relay that was wiped, or is behind, says nothing about the region. The gateway asks all that respond, and answers 503 while the result is open.
+- **Attribute updates had lost their shape.** A patch named `a.b`, whether the source had a dotted key or two objects, so a recursive merge would have corrupted a consumer's copy.
+  A value now has a mask of the dots that are inside keys. It adds no byte to other fields.
+- **Today's `_source` filter is not enough.** An operator can remove a secret from every document, and then expose the field. The feed would return the old values. So each batch
+  also carries the filter of its own catalog.
+- **Waiting** is one poll of the read point per gateway every 10 ms, and only while a consumer waits. A push from the relays would save 5 ms on average, for state per gateway.
