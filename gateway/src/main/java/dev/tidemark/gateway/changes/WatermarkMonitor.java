@@ -3,8 +3,7 @@ package dev.tidemark.gateway.changes;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.region.RegionWaiter;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.IdentityHashMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Polls the read point for all waiting consumers together, and only while there is one. Thread-safe. */
@@ -15,7 +14,7 @@ final class WatermarkMonitor {
     private final EventLoop loop;
 
     // Confined to the loop.
-    private final Map<CompletableFuture<Void>, Long> seqNosByWaiter = new HashMap<>();
+    private final IdentityHashMap<CompletableFuture<Void>, Long> seqNosByWaiter = new IdentityHashMap<>();
     private long watermark;
     private boolean polling;
 
