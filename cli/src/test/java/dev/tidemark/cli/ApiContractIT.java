@@ -151,6 +151,27 @@ class ApiContractIT {
     }
 
     @Test
+    void validatesTheScriptOfAnUpdateByQueryWithoutMatches() throws IOException {
+        sendRequest(200, "PUT /unmatched", "{}");
+        String request = "POST /unmatched/_update_by_query";
+        String body = "{\"query\": {\"match_none\": {}}, \"script\": \"%s\"}";
+        assertError(400, request, body.formatted("ctx.op = 'noop'"), "invalid [script]");
+        sendRequest(200, request, body.formatted("ctx._source.views = 1"));
+
+        // The validation uses this id, and must neither create nor change its document.
+        sendRequest(201, "PUT /unmatched/_doc/0", "{\"views\": 0}");
+        JsonNode result = fetchJson(200, request, body.formatted("ctx._source.views = 1"));
+        assertThat(result.required("total").asInt()).isZero();
+        assertThat(result.required("version_conflicts").asInt()).isZero();
+        sendRequest(200, "POST /unmatched/_refresh", "");
+        assertThat(fetchJson(200, "GET /unmatched/_doc/0", "")
+                        .required("_version")
+                        .asInt())
+                .isOne();
+        sendRequest(200, "DELETE /unmatched", "");
+    }
+
+    @Test
     void versionsWritesAndKeepsDeletesFinal() throws IOException {
         sendRequest(200, "PUT /writes", MAPPINGS);
         String id = RestRequest.encodeSegment("a/b é+?");

@@ -195,6 +195,9 @@ final class WriteByQuery {
                             ? writer.checkCondition(condition)
                             : CompletableFuture.allOf())
                     .thenRun(() -> checkPage(response, page))
+                    .thenCompose(_ -> action == MatchAction.UPDATE && batchCount == 0
+                            ? validateScript(Objects.requireNonNull(condition))
+                            : CompletableFuture.allOf())
                     .thenApply(_ -> 0);
         }
         checkPage(response, page);
@@ -204,6 +207,18 @@ final class WriteByQuery {
         return writer.sendPage(Objects.requireNonNull(condition), operations)
                 .thenAcceptAsync(results -> countResults(operations, results), workers)
                 .thenApply(_ -> hits.size());
+    }
+
+    /** Only home parses scripts. It receives an update with {@code if_seq_no} 0, which no document has, and so saves nothing. */
+    private CompletableFuture<Void> validateScript(IndexCondition condition) {
+        WriteOperation probe = new WriteOperation(
+                action.operationType, request.getIndexName(), "0", operationBody, WriteCondition.ofMatch(0, null));
+        return writer.sendPage(condition, List.of(probe)).thenAccept(results -> {
+            ApiError error = findError(results.getFirst());
+            if (error != null && error.status() != 409) {
+                throw error.toException();
+            }
+        });
     }
 
     /** Repeats a search that may succeed later. Before the first page, a 503 goes to the client, which has lost nothing. */
