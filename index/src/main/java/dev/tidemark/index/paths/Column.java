@@ -1,6 +1,7 @@
 package dev.tidemark.index.paths;
 
 import dev.tidemark.index.paths.FieldCodec.CodeRange;
+import dev.tidemark.index.rows.InterpolationSearch;
 import dev.tidemark.index.rows.PackedField;
 import dev.tidemark.index.rows.WordReader;
 import java.util.Arrays;
@@ -155,16 +156,14 @@ public final class Column {
         if (sample == 0 || sample == samples.length) {
             return sample == 0 ? 0 : maxDoc;
         }
-        int low = (sample - 1) << sampleShift;
-        for (int high = Math.min(sample << sampleShift, maxDoc - 1); low < high; ) {
-            int middle = (low + high) >>> 1;
-            if ((readCode(middle) < code) == rising) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        int sign = rising ? 1 : -1;
+        return InterpolationSearch.findCeilingIndex(
+                docId -> sign * readCode(docId),
+                (sample - 1) << sampleShift,
+                Math.min(sample << sampleShift, maxDoc - 1),
+                sign * samples[sample - 1],
+                sign * samples[sample],
+                rising ? code : 1 - code);
     }
 
     /** Reads the values of the first {@code count} {@code docIds} in one loop, in which their cache misses overlap. */

@@ -7,6 +7,9 @@ final class UndoSet {
     /** The filter has between half as many bits per entry and this many. */
     private static final int MAX_FILTER_BITS_PER_ENTRY = 64;
 
+    /** A binary search of a batch for one entry costs as much as testing this many indexes against the filter. */
+    private static final int FILTER_TESTS_PER_SEARCH = 32;
+
     private final int[] indexes;
     private final long[] oldValues;
 
@@ -46,6 +49,9 @@ final class UndoSet {
 
     /** Overwrites those of {@code values}, which were read at {@code readIndexes}, that are in this set. */
     void restoreValues(int[] readIndexes, int count, long[] values) {
+        if (count >= FILTER_TESTS_PER_SEARCH && tryRestoreAscending(readIndexes, count, values)) {
+            return;
+        }
         for (int start = 0; start < count; start += Long.SIZE) {
             long candidates = testFilter(readIndexes, start, Math.min(count, start + Long.SIZE));
             for (; candidates != 0; candidates &= candidates - 1) {
@@ -56,6 +62,29 @@ final class UndoSet {
                 }
             }
         }
+    }
+
+    /** Returns false, and has no effect, unless {@code readIndexes} strictly ascend and few entries lie between them. */
+    private boolean tryRestoreAscending(int[] readIndexes, int count, long[] values) {
+        int signs = 0;
+        for (int i = 1; i < count; i++) {
+            signs |= readIndexes[i] - readIndexes[i - 1] - 1;
+        }
+        if (signs < 0) {
+            return false;
+        }
+        int start = findCeilingPosition(readIndexes[0]);
+        int end = findCeilingPosition(readIndexes[count - 1] + 1);
+        if (end - start > count / FILTER_TESTS_PER_SEARCH) {
+            return false;
+        }
+        for (int position = start; position < end; position++) {
+            int i = Arrays.binarySearch(readIndexes, 0, count, indexes[position]);
+            if (i >= 0) {
+                values[i] = oldValues[position];
+            }
+        }
+        return true;
     }
 
     /** Returns one bit for each of at most 64 {@code readIndexes}. Without a branch, the cache misses overlap. */

@@ -234,7 +234,8 @@ final class SegmentSearch {
             if (bands == null) {
                 return false;
             }
-            double slotCount = 1.5 * hits.getCapacity() * segment.getMaxDoc() / lead.estimateMatchCount(getRemainder());
+            double slotCount =
+                    1.5 * hits.getCapacity() * bands.restrictKeys(lead) / lead.estimateMatchCount(getRemainder());
             if (slotCount * Costs.ROW_SCAN_NANOS >= budgetNanos) {
                 return false;
             }

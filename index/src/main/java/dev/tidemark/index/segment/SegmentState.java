@@ -5,6 +5,7 @@ import dev.tidemark.index.updates.SegmentUpdates;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +31,9 @@ public final class SegmentState {
     private final StateKey key;
     private final TickReader reader;
     private final Map<DerivedIndex.Key<?>, Object> versions = new ConcurrentHashMap<>();
+
+    /** The results of {@link #findDenseValues} for fields with updates. */
+    private final Map<String, MemoryReader.DenseValues> updatedValues = new ConcurrentHashMap<>();
 
     private SegmentState(
             SegmentContent content,
@@ -165,11 +169,31 @@ public final class SegmentState {
         return updates == null ? DocIdSetIterator.empty() : updates.iterateDocuments();
     }
 
-    /** Returns {@link MemoryReader#findDenseValues}, or null for a disk segment or a field with updates. */
+    /** Returns {@link MemoryReader#findDenseValues} with this state's updates, or null for a disk segment. */
     public MemoryReader.@Nullable DenseValues findDenseValues(String fieldName) {
-        return content.getBaseReader() instanceof MemoryReader memory && !hasUpdates(fieldName)
-                ? memory.findDenseValues(fieldName)
-                : null;
+        MemoryReader.DenseValues stored =
+                content.getBaseReader() instanceof MemoryReader memory ? memory.findDenseValues(fieldName) : null;
+        return stored == null || !hasUpdates(fieldName)
+                ? stored
+                : updatedValues.computeIfAbsent(fieldName, _ -> applyUpdates(fieldName, stored));
+    }
+
+    private MemoryReader.DenseValues applyUpdates(String fieldName, MemoryReader.DenseValues stored) {
+        long[] values = Arrays.copyOf(stored.values(), content.getMaxDoc());
+        long minimum = stored.minimum();
+        long maximum = stored.maximum();
+        try {
+            SegmentUpdates.ValueLookup lookup = Objects.requireNonNull(updates).openValues(fieldName);
+            DocIdSetIterator documents = iterateUpdatedDocuments();
+            for (int docId = documents.nextDoc(); docId < values.length; docId = documents.nextDoc()) {
+                values[docId] = lookup.readValue(docId, values[docId]);
+                minimum = Math.min(minimum, values[docId]);
+                maximum = Math.max(maximum, values[docId]);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new MemoryReader.DenseValues(values, minimum, maximum);
     }
 
     public StateKey getKey() {

@@ -1,6 +1,6 @@
 package dev.tidemark.index.updates;
 
-import java.util.Arrays;
+import dev.tidemark.index.rows.InterpolationSearch;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -9,7 +9,7 @@ sealed interface DocIdIndex {
     /** {@code docIds} ascend. */
     static DocIdIndex createIndex(int[] docIds) {
         int endDocId = docIds.length == 0 ? 0 : docIds[docIds.length - 1] + 1;
-        return docIds.length < endDocId / Integer.SIZE ? new Sparse(docIds) : new Dense(docIds, endDocId);
+        return docIds.length < endDocId / Integer.SIZE ? new Sparse(docIds, endDocId) : new Dense(docIds, endDocId);
     }
 
     /**
@@ -26,8 +26,10 @@ sealed interface DocIdIndex {
     /** Sorted doc ids. */
     final class Sparse implements DocIdIndex {
         private final int[] docIds;
+        private final int endDocId;
 
-        private Sparse(int[] docIds) {
+        private Sparse(int[] docIds, int endDocId) {
+            this.endDocId = endDocId;
             this.docIds = docIds;
         }
 
@@ -43,13 +45,17 @@ sealed interface DocIdIndex {
             if (docId <= nextDocId && (nextRank == 0 || docIds[nextRank - 1] < docId)) {
                 return docId == nextDocId ? nextRank : ~nextRank;
             }
-            return Arrays.binarySearch(docIds, docId);
+            int rank = findCeilingRank(docId);
+            return rank < docIds.length && docIds[rank] == docId ? rank : ~rank;
+        }
+
+        private int findCeilingRank(int docId) {
+            return InterpolationSearch.findCeilingIndex(rank -> docIds[rank], 0, docIds.length, 0, endDocId, docId);
         }
 
         @Override
         public int findNextDocId(int target) {
-            int result = Arrays.binarySearch(docIds, target);
-            int rank = result < 0 ? ~result : result;
+            int rank = findCeilingRank(target);
             return rank < docIds.length ? docIds[rank] : DocIdSetIterator.NO_MORE_DOCS;
         }
     }

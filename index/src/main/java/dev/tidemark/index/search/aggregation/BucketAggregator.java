@@ -25,14 +25,17 @@ final class BucketAggregator implements Aggregator {
     private @Nullable KeyReader reader;
 
     /** Counts the current segment's blocks that are entirely in parent 0. */
-    private @Nullable OrdinalCounter counter;
+    private @Nullable KeyCounter counter;
+
+    /** Whether {@link #keys} has the results of {@link #counter}. */
+    private boolean drainsCounter;
 
     // The arguments of the running call of collectBlock.
     private @Nullable CachedSegment segment;
     private int[] blockDocIds = new int[0];
     private int @Nullable [] blockParents;
 
-    private final RowBlock keys = new RowBlock(this::countKeys);
+    private final RowBlock keys = new RowBlock(this::consumeKeys);
     private final int[] ordinals = new int[RowBlock.CAPACITY];
     private final int[] scratch = new int[RowBlock.CAPACITY];
 
@@ -62,6 +65,17 @@ final class BucketAggregator implements Aggregator {
         blockParents = parents;
         reader.readKeys(docIds, count, keys);
         keys.flushValues();
+    }
+
+    private void consumeKeys() throws IOException {
+        if (!drainsCounter) {
+            countKeys();
+            return;
+        }
+        assignOrdinals(null, keys.values, keys.count, ordinals);
+        for (int i = 0; i < keys.count; i++) {
+            docCounts[ordinals[i]] += keys.rows[i];
+        }
     }
 
     private void countKeys() throws IOException {
@@ -115,7 +129,9 @@ final class BucketAggregator implements Aggregator {
     @Override
     public void finishSegment() throws IOException {
         if (counter != null) {
-            addResult(counter.createResult(), new int[1]);
+            drainsCounter = true;
+            counter.drainCounts(keys);
+            drainsCounter = false;
         }
         reader = null;
         counter = null;
@@ -149,7 +165,7 @@ final class BucketAggregator implements Aggregator {
                     keys.rows[count++] = bucket;
                 }
             }
-            assignOrdinals(scratch, keys.values, count, ordinals);
+            assignOrdinals(parents.length == 1 && parents[0] == 0 ? null : scratch, keys.values, count, ordinals);
             for (int i = 0; i < count; i++) {
                 docCounts[ordinals[i]] += result.counts().getValue(keys.rows[i]);
                 if (childParents.length > 0) {

@@ -5,8 +5,9 @@ import org.apache.lucene.internal.hppc.BitMixer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns consecutive ordinals to the buckets of one aggregation. A bucket is a key within a parent bucket. A hash table
- * holds all of them; an array indexed by parent and key answers first, once the lookups have paid for it. Not thread-safe.
+ * Assigns consecutive ordinals to the buckets of one aggregation. A bucket is a key within a parent bucket. Small keys of parent 0, such as
+ * the numbers of terms, index an array. A hash table holds the other buckets; an array indexed by parent and key answers first,
+ * once the lookups have paid for it. Not thread-safe.
  */
 final class BucketTable {
     /** Allocating this many array elements costs less than one hash lookup. */
@@ -17,13 +18,17 @@ final class BucketTable {
 
     private static final int DENSE_ELEMENTS_PER_BUCKET = 32;
 
+    private static final int SMALL_KEY_COUNT = 1 << 14;
+
     int[] parents = new int[16];
     long[] keys = new long[16];
     int bucketCount;
 
-    /** Open addressing. Here and in {@link #denseOrdinals}, an element is one more than an ordinal, or 0. */
+    /** Open addressing. Here and in the arrays of ordinals, an element is one more than an ordinal, or 0. */
     private int[] hashSlots = new int[32];
 
+    private int hashedCount;
+    private int[] smallKeyOrdinals = new int[16];
     private int[] denseOrdinals = new int[0];
     private long denseMinKey;
     private int denseKeyCount;
@@ -38,6 +43,9 @@ final class BucketTable {
 
     /** Finds or adds the bucket of each of the first {@code count} keys. Null {@code blockParents} are all 0. */
     void assignOrdinals(int @Nullable [] blockParents, long[] blockKeys, int count, int[] ordinals) {
+        if (blockParents == null && tryAssignSmallKeys(blockKeys, count, ordinals)) {
+            return;
+        }
         int[] dense = denseOrdinals;
         long firstKey = denseMinKey;
         int keyCount = denseKeyCount;
@@ -63,18 +71,73 @@ final class BucketTable {
         }
     }
 
+    /** Returns false, and has no effect, unless all keys are small. */
+    private boolean tryAssignSmallKeys(long[] blockKeys, int count, int[] ordinals) {
+        long keyBits = 0;
+        for (int i = 0; i < count; i++) {
+            keyBits |= blockKeys[i];
+        }
+        if (!isSmallKey(0, keyBits)) {
+            return false;
+        }
+        int[] table = growSmallKeys((int) keyBits);
+        for (int i = 0; i < count; i++) {
+            int key = (int) blockKeys[i];
+            if (table[key] == 0) {
+                table[key] = addBucket(0, key) + 1;
+            }
+            ordinals[i] = table[key] - 1;
+        }
+        return true;
+    }
+
+    private static boolean isSmallKey(int parent, long key) {
+        return parent == 0 && key >= 0 && key < SMALL_KEY_COUNT;
+    }
+
+    private int[] growSmallKeys(int key) {
+        if (key >= smallKeyOrdinals.length) {
+            smallKeyOrdinals = Arrays.copyOf(smallKeyOrdinals, 2 * Integer.highestOneBit(key));
+        }
+        return smallKeyOrdinals;
+    }
+
     private void assignRemainingOrdinals(int @Nullable [] blockParents, long[] blockKeys, int count, int[] ordinals) {
         for (int i = 0; i < count; i++) {
             if (ordinals[i] < 0) {
                 int parent = blockParents == null ? 0 : blockParents[i];
-                int slot = findSlot(parent, blockKeys[i]);
-                ordinals[i] = hashSlots[slot] == 0 ? addBucket(slot, parent, blockKeys[i]) : hashSlots[slot] - 1;
+                ordinals[i] = assignOrdinal(parent, blockKeys[i]);
+            }
+        }
+    }
+
+    private int assignOrdinal(int parent, long key) {
+        boolean small = isSmallKey(parent, key);
+        int[] table = small ? growSmallKeys((int) key) : hashSlots;
+        int slot = small ? (int) key : findSlot(parent, key);
+        if (table[slot] == 0) {
+            table[slot] = addBucket(parent, key) + 1;
+            if (!small && ++hashedCount == hashSlots.length / 2) {
+                growHashTable();
+            }
+        }
+        return table[slot] - 1;
+    }
+
+    private void growHashTable() {
+        hashSlots = new int[hashSlots.length * (hashedCount < 1 << 16 ? 4 : 2)];
+        for (int i = 0; i < bucketCount; i++) {
+            if (!isSmallKey(parents[i], keys[i])) {
+                hashSlots[findSlot(parents[i], keys[i])] = i + 1;
             }
         }
     }
 
     /** Returns -1 if there is no such bucket. */
     int findOrdinal(int parent, long key) {
+        if (isSmallKey(parent, key)) {
+            return key < smallKeyOrdinals.length ? smallKeyOrdinals[(int) key] - 1 : -1;
+        }
         return hashSlots[findSlot(parent, key)] - 1;
     }
 
@@ -91,23 +154,19 @@ final class BucketTable {
         return slot;
     }
 
-    private int addBucket(int slot, int parent, long key) {
+    private int addBucket(int parent, long key) {
         int ordinal = bucketCount++;
         parents[ordinal] = parent;
         keys[ordinal] = key;
-        hashSlots[slot] = ordinal + 1;
+
         minKey = Math.min(minKey, key);
         maxKey = Math.max(maxKey, key);
         parentCount = Math.max(parentCount, parent + 1);
         setDenseOrdinal(ordinal);
         if (bucketCount == keys.length) {
-            int capacity = bucketCount * (bucketCount < 1 << 16 ? 4 : 2);
+            int capacity = bucketCount * (bucketCount < 1 << 10 ? 4 : 2);
             parents = Arrays.copyOf(parents, capacity);
             keys = Arrays.copyOf(keys, capacity);
-            hashSlots = new int[2 * capacity];
-            for (int i = 0; i < bucketCount; i++) {
-                hashSlots[findSlot(parents[i], keys[i])] = i + 1;
-            }
         }
         return ordinal;
     }

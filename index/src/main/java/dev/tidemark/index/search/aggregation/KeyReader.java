@@ -9,7 +9,7 @@ interface KeyReader {
     void readKeys(int[] docIds, int count, RowBlock keys) throws IOException;
 
     /** Returns a cheaper way to count about {@code matchCount} documents by key, if there is one. */
-    default @Nullable OrdinalCounter createCounter(long matchCount) {
+    default @Nullable KeyCounter createCounter(long matchCount) {
         return null;
     }
 }

@@ -2,13 +2,12 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.paths.Column;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * Counts one segment's documents by term ordinal, so that an ordinal becomes a bucket once, and not for each document. Not
  * thread-safe.
  */
-final class OrdinalCounter {
+final class OrdinalCounter implements KeyCounter {
     /** Replaces the first {@code count} {@code ordinals} with their keys. */
     interface OrdinalConverter {
         void convertOrdinals(long[] ordinals, int count) throws IOException;
@@ -26,28 +25,26 @@ final class OrdinalCounter {
         counts = new int[termCount + 1];
     }
 
-    void countDocuments(int[] docIds, int count, long[] buffer) {
+    @Override
+    public void countDocuments(int[] docIds, int count, long[] buffer) {
         column.readValues(docIds, count, -1, buffer);
         for (int i = 0; i < count; i++) {
             counts[(int) buffer[i] + 1]++;
         }
     }
 
-    SegmentResult createResult() throws IOException {
-        long[] keys = new long[counts.length];
-        long[] docCounts = new long[counts.length];
-        int keyCount = 0;
-        for (int i = 1; i < counts.length; i++) {
-            keys[keyCount] = i - 1L;
-            docCounts[keyCount] = counts[i];
-            keyCount += Integer.signum(counts[i]);
+    @Override
+    public void drainCounts(RowBlock output) throws IOException {
+        for (int start = 1; start < counts.length; start += RowBlock.CAPACITY) {
+            int keyCount = 0;
+            for (int i = start, end = Math.min(counts.length, start + RowBlock.CAPACITY); i < end; i++) {
+                output.values[keyCount] = i - 1L;
+                output.rows[keyCount] = counts[i];
+                keyCount += Integer.signum(counts[i]);
+            }
+            converter.convertOrdinals(output.values, keyCount);
+            output.count = keyCount;
+            output.flushValues();
         }
-        converter.convertOrdinals(keys, keyCount);
-        return new SegmentResult(
-                null,
-                new CompactLongs(keys, keyCount),
-                new CompactLongs(docCounts, keyCount),
-                new double[0],
-                List.of());
     }
 }

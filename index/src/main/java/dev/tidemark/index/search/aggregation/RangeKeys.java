@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.query.aggregation.NumericValues;
 import dev.tidemark.query.aggregation.RangeAggregation;
@@ -8,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the ranges that contain a document's values, by comparing encoded values. Not thread-safe. */
 final class RangeKeys implements KeySource {
@@ -64,16 +66,28 @@ final class RangeKeys implements KeySource {
             return (_, _, _) -> {};
         }
         ValueReader reader = ValueReader.openReader(input, segment);
-        if (reader.isSingleValued() && disjoint) {
-            return (docIds, count, keys) -> {
-                reader.readBlock(docIds, count, keys);
-                convertValues(keys);
-            };
-        }
-        return (docIds, count, keys) -> {
-            for (int row = 0; row < count; row++) {
-                int valueCount = reader.readDocument(docIds[row]);
-                addKeys(row, reader.values, valueCount, keys);
+        return new KeyReader() {
+            @Override
+            public void readKeys(int[] docIds, int count, RowBlock keys) throws IOException {
+                if (reader.isSingleValued() && disjoint) {
+                    reader.readBlock(docIds, count, keys);
+                    convertValues(keys);
+                    return;
+                }
+                for (int row = 0; row < count; row++) {
+                    int valueCount = reader.readDocument(docIds[row]);
+                    addKeys(row, reader.values, valueCount, keys);
+                }
+            }
+
+            @Override
+            public @Nullable KeyCounter createCounter(long matchCount) {
+                Column column = reader.getColumn();
+                return column != null
+                                && RangeCounter.supportsColumn(column)
+                                && rangeKeys.length <= MAX_SCANNED_RANGE_COUNT
+                        ? new RangeCounter(column, rangeKeys, minima, maxima)
+                        : null;
             }
         };
     }

@@ -87,7 +87,7 @@ final class TermKeys implements KeySource {
                 }
 
                 @Override
-                public @Nullable OrdinalCounter createCounter(long matchCount) {
+                public @Nullable KeyCounter createCounter(long matchCount) {
                     int termCount = dictionary.numbers.length;
                     return column != null
                                     && missingKey == null

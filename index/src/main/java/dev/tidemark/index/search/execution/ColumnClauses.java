@@ -9,6 +9,7 @@ import dev.tidemark.index.rows.OrderedCopy;
 import dev.tidemark.index.rows.PackedField;
 import dev.tidemark.query.dsl.ColumnCondition;
 import dev.tidemark.query.dsl.GeoArea;
+import dev.tidemark.query.dsl.NumericRange;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.internal.hppc.IntArrayList;
@@ -24,6 +25,10 @@ record ColumnClauses(Workspace workspace, ColumnCondition condition, PathVersion
 
     /** The rows that pass all {@code conditions} include every match, and if {@code exact}, nothing else. */
     record Tests(List<RowCondition> conditions, boolean exact) {}
+
+    ColumnClauses replaceCondition(ColumnCondition other) {
+        return new ColumnClauses(workspace, other, paths, codec);
+    }
 
     /** Returns null if no document matches. */
     @Nullable
@@ -56,6 +61,15 @@ record ColumnClauses(Workspace workspace, ColumnCondition condition, PathVersion
         return new Tests(List.of(ranges), exact);
     }
 
+    RowClause createClause(List<RowCondition> conditions, double selectivity, List<RowSource> sources) {
+        return new RowClause(
+                condition.fieldName(),
+                conditions,
+                selectivity,
+                sources,
+                condition instanceof NumericRange ? this : null);
+    }
+
     /** {@code points} opens the matches in Lucene's points, if those are usable. */
     RowClause createClause(List<RowCondition> conditions, @Nullable IOSupplier<@Nullable Matcher> points) {
         PathKey path = new PathKey(
@@ -64,14 +78,12 @@ record ColumnClauses(Workspace workspace, ColumnCondition condition, PathVersion
         int rowCount = paths.getRows().rowCount();
         if (copy != null) {
             // Vacant slots, and the parts of cells outside the area, do not match.
-            return new RowClause(
-                    path.fieldName(), conditions, Math.min(1, 0.75 * copy.rowCount() / rowCount), List.of(copy));
+            return createClause(conditions, Math.min(1, 0.75 * copy.rowCount() / rowCount), List.of(copy));
         }
         double selectivity = sampleSelectivity(conditions);
         long matchCount = (long) (selectivity * rowCount);
         RowSource absentCopy = new RowSource.AbsentCopy(path, matchCount, false);
-        return new RowClause(
-                path.fieldName(),
+        return createClause(
                 conditions,
                 selectivity,
                 points == null ? List.of(absentCopy) : List.of(absentCopy, new RowSource.Index(matchCount, 0, points)));

@@ -100,11 +100,7 @@ final class ColumnPlan extends Plan {
                 && !(selectivity * segment.getMaxDoc() > MAX_MATCHES_PER_CANDIDATE * (double) leadCost);
         RowClause clause = mayLead
                 ? clauses.createClause(tests.conditions(), pointsOpener)
-                : new RowClause(
-                        condition.fieldName(),
-                        tests.conditions(),
-                        Double.isNaN(selectivity) ? 0.5 : selectivity,
-                        List.of());
+                : clauses.createClause(tests.conditions(), Double.isNaN(selectivity) ? 0.5 : selectivity, List.of());
         if (mayLead && segment.getMaxDoc() > sampledDocCount) {
             sampledDocCount = segment.getMaxDoc();
             selectivity = clause.selectivity();

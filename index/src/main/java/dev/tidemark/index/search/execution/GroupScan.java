@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.rows.ColumnVersion;
+import dev.tidemark.index.rows.InterpolationSearch;
 import dev.tidemark.index.rows.RowTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,16 +51,14 @@ final class GroupScan implements Lead {
         }
 
         private int searchSlot(int docId) {
-            int low = start;
-            for (int high = docId < windowEnd ? windowEndSlot : end; low < high; ) {
-                int middle = (low + high) >>> 1;
-                if (slotDocIds.readValue(middle) < docId) {
-                    low = middle + 1;
-                } else {
-                    high = middle;
-                }
-            }
-            return low;
+            boolean inWindow = docId < windowEnd;
+            return InterpolationSearch.findCeilingIndex(
+                    slotDocIds::readValue,
+                    start,
+                    inWindow ? windowEndSlot : end,
+                    minDocId,
+                    inWindow ? Math.min(windowEnd, rows.rowCount()) : rows.rowCount(),
+                    docId);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.query.dsl.NumericRange;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -93,6 +94,16 @@ public abstract class Matcher implements Lead {
     /** Returns, by ascending {@link #getTestRank}, matchers whose intersection from {@link #getStart} to {@link #getEnd} is this one. */
     Matcher[] listConjuncts() {
         return new Matcher[] {this};
+    }
+
+    /** Returns bounds of the values that the matches have in {@code fieldName}. */
+    public NumericRange findRequiredRange(String fieldName) {
+        for (Matcher conjunct : listConjuncts()) {
+            if (conjunct instanceof RowMatcher rows) {
+                return rows.findRequiredRange(fieldName);
+            }
+        }
+        return new NumericRange(fieldName, Long.MIN_VALUE, Long.MAX_VALUE);
     }
 
     /** Returns a doc id before which nothing matches. */

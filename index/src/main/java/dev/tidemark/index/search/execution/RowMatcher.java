@@ -5,6 +5,7 @@ import dev.tidemark.index.rows.PackedField;
 import dev.tidemark.index.rows.RowTable;
 import dev.tidemark.index.rows.SlotTable;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.query.dsl.NumericRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -97,9 +98,36 @@ final class RowMatcher extends Matcher {
 
     RowMatcher addClauses(RowMatcher other) {
         List<RowClause> merged = new ArrayList<>(clauses);
-        merged.addAll(other.clauses);
+        for (RowClause clause : other.clauses) {
+            addClause(merged, clause);
+        }
         merged.sort(Comparator.comparingDouble(RowClause::selectivity));
         return new RowMatcher(workspace, segment, rows, merged);
+    }
+
+    private static void addClause(List<RowClause> merged, RowClause clause) {
+        for (int i = 0; i < merged.size(); i++) {
+            RowClause intersection = merged.get(i).intersectRange(clause);
+            if (intersection != null) {
+                merged.set(i, intersection);
+                return;
+            }
+        }
+        merged.add(clause);
+    }
+
+    @Override
+    public NumericRange findRequiredRange(String fieldName) {
+        long lowest = Long.MIN_VALUE;
+        long highest = Long.MAX_VALUE;
+        for (RowClause clause : clauses) {
+            NumericRange range = clause.fieldName().equals(fieldName) ? clause.findRange() : null;
+            if (range != null) {
+                lowest = Math.max(lowest, range.lowest());
+                highest = Math.min(highest, range.highest());
+            }
+        }
+        return new NumericRange(fieldName, lowest, highest);
     }
 
     @Override

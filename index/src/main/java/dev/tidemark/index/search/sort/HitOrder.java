@@ -34,6 +34,7 @@ public final class HitOrder {
     /** The first column of the index sort. */
     final SortColumn indexColumn;
 
+    private final boolean[] descending;
     private final int requestedCount;
     private final int scoreIndex;
     private final int contentSeqNoIndex;
@@ -68,6 +69,10 @@ public final class HitOrder {
         indexColumn = indexColumns.getFirst();
         contentSeqNoIndex = all.indexOf(indexColumns.getLast());
         columns = all.toArray(SortColumn[]::new);
+        descending = new boolean[columns.length];
+        for (int i = 0; i < columns.length; i++) {
+            descending[i] = columns[i].descending();
+        }
         this.searchAfter = searchAfter;
     }
 
@@ -103,7 +108,7 @@ public final class HitOrder {
         int order = left instanceof Long number
                 ? number.compareTo((Long) right)
                 : ((BytesRef) left).compareTo((BytesRef) right);
-        return columns[columnIndex].descending() ? -order : order;
+        return descending[columnIndex] ? -order : order;
     }
 
     public static long computeKeyLength(Object[] values) {

@@ -6,6 +6,7 @@ import dev.tidemark.index.paths.PathKey;
 import dev.tidemark.index.rows.BlockDirectory;
 import dev.tidemark.index.rows.OrderedCopy;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.Matcher;
 import dev.tidemark.query.dsl.ColumnQuery;
 import dev.tidemark.query.dsl.NumericRange;
 import java.util.function.LongSupplier;
@@ -26,7 +27,7 @@ public final class KeyBands {
     private final OrderedCopy.@Nullable Version copy;
     private final LongSupplier threshold;
 
-    /** The documents whose value has a higher key are in finished bands, or precede {@code search_after}. */
+    /** The documents whose value has a higher key are in finished bands, do not match, or precede {@code search_after}. */
     private long bestKey;
 
     /** A band: the keys from {@code worstKey} up to those of the finished bands. */
@@ -47,6 +48,27 @@ public final class KeyBands {
         this.threshold = threshold;
     }
 
+    /** Skips the keys that are too high for any match of {@code lead}. Returns an estimate of the slots whose keys it admits. */
+    public double restrictKeys(Matcher lead) {
+        NumericRange range = lead.findRequiredRange(sort.field().getName());
+        bestKey = Math.min(bestKey, convertKey(sort.descending() ? range.highest() : range.lowest()));
+        return copy == null
+                ? segment.getMaxDoc()
+                : OrderedCopy.BLOCK_SIZE
+                        * Math.max(
+                                1.0,
+                                1.0
+                                        + findPosition(copy.directory(), range.highest(), true)
+                                        - findPosition(copy.directory(), range.lowest(), false));
+    }
+
+    /** Returns the position of the first, or the {@code last}, block that can have {@code value}. */
+    private int findPosition(BlockDirectory directory, long value, boolean last) {
+        FieldCodec codec = column.getCodec();
+        long code = codec.encodeValue(Math.clamp(value, codec.getMinimum(), codec.getMaximum()));
+        return directory.findPosition(codec.getOrderKey(code), last ? segment.getMaxDoc() : 0);
+    }
+
     public void addCredit(double savedNanos) {
         segment.addCredit(new PathKey(PathKey.Kind.ORDERED, sort.field().getName()), (long) savedNanos);
     }
@@ -58,9 +80,7 @@ public final class KeyBands {
         }
         FieldCodec codec = column.getCodec();
         BlockDirectory directory = copy.directory();
-        long bestCode = codec.encodeValue(Math.clamp(convertKey(bestKey), codec.getMinimum(), codec.getMaximum()));
-        long position =
-                directory.findPosition(codec.getOrderKey(bestCode), sort.descending() ? segment.getMaxDoc() : 0);
+        long position = findPosition(directory, convertKey(bestKey), sort.descending());
         int blockCount = (int) Math.min(directory.getBlockCount(), slotCount / OrderedCopy.BLOCK_SIZE);
         long endPosition = sort.descending() ? position - blockCount : position + blockCount + 1;
         if (endPosition <= 0 || endPosition >= directory.getBlockCount()) {
