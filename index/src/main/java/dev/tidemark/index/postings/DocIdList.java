@@ -12,7 +12,7 @@ public interface DocIdList {
 
     /**
      * Reads the doc ids of {@code count} postings from {@code fromIndex}. {@code count} is positive. {@code minDocId} is
-     * at most the first of those doc ids, and the call is cheaper the closer it is.
+     * at most the first of those doc ids, and the call is cheaper the closer it is. It may overwrite all of {@code docIds}.
      */
     void readDocIds(int fromIndex, int count, int minDocId, int[] docIds) throws IOException;
 

@@ -5,13 +5,19 @@ import static dev.tidemark.index.postings.MappedFile.CHAR_LAYOUT;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The low 16 bits of each doc id. No bucket spans two chunks of 65,536 doc ids, so the directory gives the high bits. */
 final class ShortDocIds extends BucketedDocIds {
     private static final VectorSpecies<Short> SPECIES = ShortVector.SPECIES_PREFERRED;
     private static final int LANE_COUNT = USES_VECTORS ? SPECIES.length() : 1;
+    private static final VectorSpecies<Integer> DOC_ID_SPECIES = IntVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Short> LOW_BITS_SPECIES = VectorSpecies.of(
+            short.class, VectorShape.forBitSize(Math.max(Long.SIZE, DOC_ID_SPECIES.vectorBitSize() / 2)));
 
     ShortDocIds(MemorySegment memory, long offset, DocIdLayout layout, RangeVerifier verifier) {
         super(memory, offset, layout, verifier);
@@ -39,7 +45,17 @@ final class ShortDocIds extends BucketedDocIds {
         for (int start = 0; start < count; chunk++) {
             int end = Math.min(count, readClampedBucketStart((chunk + 1) << chunkShift) - fromIndex);
             int highBits = chunk << Character.SIZE;
-            for (int i = start; i < end; i++) {
+            int i = start;
+            // The last vector may exceed the chunk, and the next chunk overwrites those lanes.
+            int vectorEnd = USES_VECTORS ? Math.min(end, docIds.length - DOC_ID_SPECIES.length() + 1) : 0;
+            for (; i < vectorEnd; i += DOC_ID_SPECIES.length()) {
+                long offset = dataOffset + ((long) fromIndex + i) * Character.BYTES;
+                IntVector lowBits = (IntVector)
+                        ShortVector.fromMemorySegment(LOW_BITS_SPECIES, memory, offset, ByteOrder.LITTLE_ENDIAN)
+                                .convertShape(VectorOperators.S2I, DOC_ID_SPECIES, 0);
+                lowBits.and(Character.MAX_VALUE).or(highBits).intoArray(docIds, i);
+            }
+            for (; i < end; i++) {
                 docIds[i] = highBits | readLowBits((long) fromIndex + i);
             }
             start = end;

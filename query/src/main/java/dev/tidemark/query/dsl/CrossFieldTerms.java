@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The terms of one position of a {@code cross_fields} query. All are scored with the highest of their document
@@ -23,28 +24,39 @@ public record CrossFieldTerms(List<Term> terms, List<Float> boosts, float tieBre
 
     @Override
     public Query expandQuery(ShardSearcher searcher) throws IOException {
+        float[] termBoosts = computeBoosts(searcher);
         List<Query> disjuncts = new ArrayList<>();
-        List<TermWeights> presentTerms = new ArrayList<>();
+        for (int i = 0; i < termBoosts.length; i++) {
+            disjuncts.add(QueryParser.applyBoost(new TermQuery(terms.get(i)), termBoosts[i]));
+        }
+        return QueryParser.combineDisjuncts(disjuncts, tieBreaker);
+    }
+
+    /** Returns the boost with which each term scores as if it had its blended frequency. */
+    public float[] computeBoosts(ShardSearcher searcher) throws IOException {
+        @Nullable TermWeights[] weights = new TermWeights[terms.size()];
         TreeSet<Long> frequencies = new TreeSet<>();
         long smallestTokenCount = Long.MAX_VALUE;
-        for (int i = 0; i < terms.size(); i++) {
+        for (int i = 0; i < weights.length; i++) {
             TermWeights term = TermWeights.readWeights(searcher, terms.get(i), boosts.get(i));
+            weights[i] = term;
             if (term != null) {
-                presentTerms.add(term);
                 frequencies.add(term.documentFrequency());
                 smallestTokenCount = Math.min(
                         smallestTokenCount, searcher.countTokens(term.term().field()));
-            } else {
-                // The aggregation cache subtracts the deleted documents that match, so a term without live documents
-                // stays.
-                disjuncts.add(new TermQuery(terms.get(i)));
             }
         }
-
-        for (TermWeights term : presentTerms) {
-            int rank = frequencies.tailSet(term.documentFrequency(), false).size();
-            disjuncts.add(term.createQuery(Math.min(frequencies.last() + rank, smallestTokenCount)));
+        float[] termBoosts = new float[weights.length];
+        for (int i = 0; i < weights.length; i++) {
+            TermWeights term = weights[i];
+            if (term == null) {
+                // The aggregation cache subtracts the deleted documents that match, so the term stays in the query.
+                termBoosts[i] = 1;
+            } else {
+                int rank = frequencies.tailSet(term.documentFrequency(), false).size();
+                termBoosts[i] = term.computeBoost(Math.min(frequencies.last() + rank, smallestTokenCount));
+            }
         }
-        return QueryParser.combineDisjuncts(disjuncts, tieBreaker);
+        return termBoosts;
     }
 }

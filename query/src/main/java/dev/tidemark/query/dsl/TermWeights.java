@@ -22,9 +22,13 @@ record TermWeights(Term term, float boost, long documentFrequency, CollectionSta
     }
 
     Query createQuery(long blendedFrequency) {
+        return QueryParser.applyBoost(new TermQuery(term), computeBoost(blendedFrequency));
+    }
+
+    float computeBoost(long blendedFrequency) {
         // Rounding the product first makes terms with the same blended weight tie, wherever a float permits it.
         float weight = boost * computeIdf(Math.min(blendedFrequency, field.docCount()));
-        return QueryParser.applyBoost(new TermQuery(term), weight / computeIdf(documentFrequency));
+        return weight / computeIdf(documentFrequency);
     }
 
     private float computeIdf(long frequency) {

@@ -17,6 +17,10 @@ final class BooleanPlan extends Plan {
     private final List<Plan> scoring = new ArrayList<>();
     private final @Nullable Plan optional;
     private final List<Plan> prohibited;
+    private final boolean onlyTerms;
+
+    /** Whether the first required clause suits {@link EagerMatches}, and another clause is expensive to open. */
+    private final boolean readsEagerly;
 
     BooleanPlan(List<Plan> required, @Nullable Plan optional, List<Plan> prohibited) {
         super(optional == null ? sumConstantScores(required) : Float.NaN);
@@ -24,6 +28,8 @@ final class BooleanPlan extends Plan {
         this.optional = optional;
         this.prohibited = prohibited;
         required.sort(Comparator.comparing(Plan::getOpeningOrder));
+        onlyTerms = optional == null && prohibited.isEmpty() && haveOnlyTerms(required);
+        readsEagerly = !onlyTerms && required.getFirst().hasOnlyTerms();
         for (Plan clause : required) {
             if (clause.constantScore != 0) {
                 scoring.add(clause);
@@ -37,6 +43,11 @@ final class BooleanPlan extends Plan {
             sum += clause.constantScore;
         }
         return (float) sum;
+    }
+
+    @Override
+    boolean hasOnlyTerms() {
+        return onlyTerms;
     }
 
     @Override
@@ -79,7 +90,7 @@ final class BooleanPlan extends Plan {
     }
 
     /** {@code maxSum} is the sum of all clauses' maximum scores, or 0 if only one is scored. */
-    private static @Nullable Matcher openConjunction(
+    private @Nullable Matcher openConjunction(
             List<Plan> clauses, DocRange range, long leadCost, double minScore, double maxSum) throws IOException {
         Matcher matcher = null;
         long cost = leadCost;
@@ -88,6 +99,9 @@ final class BooleanPlan extends Plan {
                     ? 0
                     : subtractScore(minScore, maxSum > 0 ? sumOtherScores(maxSum, clause.getMaxScore(range)) : 0);
             Matcher next = clause.openMatcher(range, cost, clauseMinScore);
+            if (next != null && readsEagerly && clause.equals(required.getFirst())) {
+                next = EagerMatches.maybeReadMatches(clause, next, range, cost, clauseMinScore);
+            }
             matcher = matcher == null || next == null ? next : ConjunctionMatcher.intersectMatchers(matcher, next);
             if (matcher == null) {
                 return null;

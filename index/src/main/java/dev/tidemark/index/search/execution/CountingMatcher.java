@@ -24,9 +24,9 @@ class CountingMatcher extends Matcher {
     public final int retainMatches(int[] docIds, int count) throws IOException {
         int[] clauseCounts = countClauses(docIds, count);
         for (int i = 0; i < count; i++) {
-            docIds[i] |= computeMismatchMask(clauseCounts[i]);
+            clauseCounts[i] = computeMismatchMask(clauseCounts[i]);
         }
-        int retainedCount = IntBatches.compactNonNegative(docIds, count, clauseCounts);
+        int retainedCount = IntBatches.retainAtLeast(docIds, count, clauseCounts, 0);
         workspace.ints.releaseElement();
         return retainedCount;
     }

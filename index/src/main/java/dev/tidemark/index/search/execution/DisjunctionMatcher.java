@@ -2,14 +2,14 @@ package dev.tidemark.index.search.execution;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Documents that match any clause. The first clause has the most documents. */
+/** Documents that match any clause. The costs of the clauses ascend. */
 final class DisjunctionMatcher extends CountingMatcher {
-    /** With this many times the documents of the others, the first clause has runs that are cheaper to copy. */
-    private static final int MIN_RATIO_FOR_MERGE = 4;
+    /** Each clause is merged with the union of all cheaper ones, so more clauses are united in a bit set. */
+    private static final int MAX_MERGED_CLAUSE_COUNT = IntBatches.USES_VECTORS ? 8 : 0;
 
     /** With a match among each so many documents, the union is computed 64 documents at a time. */
     private static final int MAX_DENSE_SPACING = 32;
@@ -40,12 +40,17 @@ final class DisjunctionMatcher extends CountingMatcher {
                 clauses.add(matcher);
             }
         }
-        for (int i = 1; i < clauses.size(); i++) {
-            if (clauses.get(i).getCost() > clauses.getFirst().getCost()) {
-                Collections.swap(clauses, 0, i);
-            }
-        }
+        clauses.sort(Comparator.comparingLong(Matcher::getCost));
         return new DisjunctionMatcher(clauses, cost);
+    }
+
+    @Override
+    double estimateSelectivity(int maxDoc) {
+        double sum = 0;
+        for (Matcher clause : clauses) {
+            sum += clause.estimateSelectivity(maxDoc);
+        }
+        return Math.min(sum, super.estimateSelectivity(maxDoc));
     }
 
     /** Divides {@code maxCount} among the clauses: a quarter evenly, and the rest by their costs. */
@@ -56,7 +61,7 @@ final class DisjunctionMatcher extends CountingMatcher {
             return from + maxCount;
         }
         double sharePerCost = 0.75 * maxCount / Math.max(1, getCost());
-        int windowEnd = from + WindowBitSet.MAX_WIDTH;
+        int windowEnd = mergesClauses() ? Integer.MAX_VALUE : from + WindowBitSet.MAX_WIDTH;
         for (Matcher clause : clauses) {
             windowEnd = Math.min(
                     windowEnd, clause.findWindowEnd(from, evenShare + (int) (sharePerCost * clause.getCost())));
@@ -89,46 +94,23 @@ final class DisjunctionMatcher extends CountingMatcher {
         return count;
     }
 
-    private int readSparseMatches(int from, int to, int[] docIds) throws IOException {
-        WindowBitSet union = workspace.bitSets.acquireElement();
-        int[] firstIds = workspace.ints.acquireElement();
-        int[] otherIds = workspace.ints.acquireElement();
-        int firstCount = clauses.getFirst().readMatches(from, to, firstIds);
-        int otherCount = 0;
-        boolean several = clauses.size() > 2;
-        for (int i = 1; i < clauses.size(); i++) {
-            workspace.maybeCheckDeadline();
-            int count = clauses.get(i).readMatches(from, to, otherIds);
-            union.addDocuments(otherIds, several ? count : 0, from);
-            otherCount += count;
-        }
-        int count;
-        if (otherCount * MIN_RATIO_FOR_MERGE <= firstCount || (!several && otherCount < 8)) {
-            otherCount = several ? union.drainDocuments(from, to, otherIds) : otherCount;
-            count = mergeDocuments(firstIds, firstCount, otherIds, otherCount, docIds);
-        } else {
-            union.addDocuments(otherIds, several ? 0 : otherCount, from);
-            union.addDocuments(firstIds, firstCount, from);
-            count = union.drainDocuments(from, to, docIds);
-        }
-        workspace.ints.releaseElement();
-        workspace.ints.releaseElement();
-        workspace.bitSets.releaseElement();
-        return count;
+    private boolean mergesClauses() {
+        return clauses.size() <= MAX_MERGED_CLAUSE_COUNT;
     }
 
-    private static int mergeDocuments(int[] firstIds, int firstCount, int[] otherIds, int otherCount, int[] docIds) {
-        int count = 0;
-        int index = 0;
-        for (int other = 0; other < otherCount; other++) {
-            int docId = otherIds[other];
-            while (index < firstCount && firstIds[index] < docId) {
-                docIds[count++] = firstIds[index++];
-            }
-            index += index < firstCount && firstIds[index] == docId ? 1 : 0;
-            docIds[count++] = docId;
+    private int readSparseMatches(int from, int to, int[] docIds) throws IOException {
+        if (mergesClauses()) {
+            int count = workspace.unions.acquireElement().readMatches(clauses, from, to, docIds);
+            workspace.unions.releaseElement();
+            return count;
         }
-        System.arraycopy(firstIds, index, docIds, count, firstCount - index);
-        return count + firstCount - index;
+        WindowBitSet union = workspace.bitSets.acquireElement();
+        for (Matcher clause : clauses) {
+            workspace.maybeCheckDeadline();
+            union.addDocuments(docIds, clause.readMatches(from, to, docIds), from);
+        }
+        int count = union.drainDocuments(from, to, docIds);
+        workspace.bitSets.releaseElement();
+        return count;
     }
 }

@@ -28,6 +28,11 @@ final class DisjunctionPlan extends Plan {
     }
 
     @Override
+    boolean hasOnlyTerms() {
+        return haveOnlyTerms(clauses);
+    }
+
+    @Override
     OpeningOrder getOpeningOrder() {
         OpeningOrder last = OpeningOrder.TERM;
         for (Plan clause : clauses) {
@@ -40,10 +45,10 @@ final class DisjunctionPlan extends Plan {
     @Override
     public int getMinMatchCount() throws IOException {
         int count = 0;
-        for (Plan clause : clauses) {
-            count = Math.max(count, clause.getMinMatchCount());
+        for (int i = 0; minClauseCount == 1 && i < clauses.size(); i++) {
+            count = Math.max(count, clauses.get(i).getMinMatchCount());
         }
-        return minClauseCount == 1 ? count : 0;
+        return count;
     }
 
     @Override

@@ -25,6 +25,11 @@ final class DocSetMatcher extends Matcher {
         this.size = size;
     }
 
+    /** {@code sortedIds} is not empty, and has no repetition. */
+    static DocSetMatcher wrapSortedIds(Workspace workspace, int[] sortedIds) {
+        return new DocSetMatcher(workspace, sortedIds.length, null, sortedIds, sortedIds.length);
+    }
+
     /** Accepts repeated documents. */
     static final class Builder {
         private final Workspace workspace;

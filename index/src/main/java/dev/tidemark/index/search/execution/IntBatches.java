@@ -39,6 +39,22 @@ final class IntBatches {
         return retainedCount;
     }
 
+    /** Keeps those of the first {@code count} {@code docIds} whose element of {@code values} is at least {@code minValue}; returns their number. */
+    static int retainAtLeast(int[] docIds, int count, int[] values, int minValue) {
+        int retainedCount = 0;
+        int i = 0;
+        for (int end = USES_VECTORS ? SPECIES.loopBound(count) : 0; i < end; i += SPECIES.length()) {
+            VectorMask<Integer> mask = IntVector.fromArray(SPECIES, values, i).compare(VectorOperators.GE, minValue);
+            IntVector.fromArray(SPECIES, docIds, i).compress(mask).intoArray(docIds, retainedCount);
+            retainedCount += mask.trueCount();
+        }
+        for (; i < count; i++) {
+            docIds[retainedCount] = docIds[i];
+            retainedCount += ~(values[i] - minValue) >>> (Integer.SIZE - 1);
+        }
+        return retainedCount;
+    }
+
     /** Writes the documents whose score is at least {@code minScore}, and their {@code indexes} in the batch; returns their number. No score is negative. */
     static int selectByScore(
             int[] docIds, int count, float[] scores, double minScore, int[] selectedIds, int[] indexes) {

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.execution;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,20 @@ public abstract class Plan {
     /** Returns a lower bound of the live matches in the shard, from the statistics that scoring has needed. */
     public int getMinMatchCount() throws IOException {
         return 0;
+    }
+
+    /** Returns whether the plan only combines terms, so that scoring a document that another clause excludes cannot fail. */
+    boolean hasOnlyTerms() {
+        return false;
+    }
+
+    static boolean haveOnlyTerms(List<Plan> plans) {
+        for (Plan plan : plans) {
+            if (!plan.hasOnlyTerms()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     abstract OpeningOrder getOpeningOrder();

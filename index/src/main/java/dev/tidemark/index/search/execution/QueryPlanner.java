@@ -120,12 +120,26 @@ public final class QueryPlanner {
         return query.getRewriteMethod().equals(MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE);
     }
 
-    /** Only the scores need the expansion, which counts the live documents of each term. */
+    /** The boosts need the live documents of each term counted, so they are computed only once a match is scored. */
     private Plan compileCrossFieldWord(Query query, Scoring scoring) throws IOException {
         CrossFieldTerms word = Objects.requireNonNull(ShardDependentQuery.findCrossFieldTerms(query));
-        return scoring.needed()
-                ? compileQuery(word.expandQuery(searcher), scoring)
-                : createDisjunction(compileTerms(word.terms()), 1, false);
+        if (!scoring.needed()) {
+            return createDisjunction(compileTerms(word.terms()), 1, false);
+        }
+        List<Plan> terms = new ArrayList<>(word.terms().size());
+        var boosts = new Object() {
+            private float @Nullable [] values;
+
+            float getBoost(int index) throws IOException {
+                values = values == null ? word.computeBoosts(searcher) : values;
+                return values[index] * scoring.boost();
+            }
+        };
+        for (Term term : word.terms()) {
+            int index = terms.size();
+            terms.add(createScoredTerm(term, () -> boosts.getBoost(index) * searcher.computeIdf(term)));
+        }
+        return terms.size() == 1 ? terms.getFirst() : new DisjunctionPlan(terms, 1, word.tieBreaker(), true);
     }
 
     private List<Plan> compileQueries(Collection<Query> queries, Scoring scoring) throws IOException {
@@ -205,13 +219,7 @@ public final class QueryPlanner {
         List<Plan> required = new ArrayList<>();
         List<Query> optional = new ArrayList<>();
         List<Plan> prohibited = new ArrayList<>();
-        // A word of cross_fields is counted as it is compiled. Terms that are found before that are looked up together.
-        for (BooleanClause clause : query.clauses()) {
-            CrossFieldTerms word = ShardDependentQuery.findCrossFieldTerms(clause.query());
-            for (Term term : word == null ? List.<Term>of() : word.terms()) {
-                searcher.findTerm(term);
-            }
-        }
+
         for (BooleanClause clause : query.clauses()) {
             switch (clause.occur()) {
                 case MUST -> required.add(compileQuery(clause.query(), scoring));

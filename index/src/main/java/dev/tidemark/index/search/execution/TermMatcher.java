@@ -124,10 +124,15 @@ final class TermMatcher extends Matcher {
 
     @Override
     public int retainMatches(int[] docIds, int count) throws IOException {
+        int[] indexes = workspace.ints.acquireElement();
         int[] batchIndexes = workspace.ints.acquireElement();
-        int matchCount = findPostings(docIds, count, batchIndexes, workspace.ints.acquireElement());
+        int matchCount = trySearchBatch(docIds, count, batchIndexes, indexes);
         for (int i = 0; i < matchCount; i++) {
             docIds[i] = docIds[batchIndexes[i]];
+        }
+        if (matchCount < 0) {
+            probeList(docIds, count, indexes);
+            matchCount = IntBatches.retainAtLeast(docIds, count, indexes, 0);
         }
         workspace.ints.releaseElement();
         workspace.ints.releaseElement();
@@ -140,10 +145,17 @@ final class TermMatcher extends Matcher {
             bitmap.countMatches(docIds, count, matchCounts);
             return;
         }
+        int[] indexes = workspace.ints.acquireElement();
         int[] batchIndexes = workspace.ints.acquireElement();
-        int matchCount = findPostings(docIds, count, batchIndexes, workspace.ints.acquireElement());
+        int matchCount = trySearchBatch(docIds, count, batchIndexes, indexes);
         for (int i = 0; i < matchCount; i++) {
             matchCounts[batchIndexes[i]]++;
+        }
+        if (matchCount < 0) {
+            probeList(docIds, count, indexes);
+            for (int i = 0; i < count; i++) {
+                matchCounts[i] += ~indexes[i] >>> (Integer.SIZE - 1);
+            }
         }
         workspace.ints.releaseElement();
         workspace.ints.releaseElement();
@@ -158,17 +170,31 @@ final class TermMatcher extends Matcher {
 
     /** Writes the index in the batch and the index in the list of each document that has the term; returns their number. */
     int findPostings(int[] docIds, int count, int[] batchIndexes, int[] postingIndexes) throws IOException {
-        if (count >= MIN_LOCATED_COUNT) {
-            int fromIndex = findIndex(docIds[0]);
-            int postingCount = findIndex(docIds[count - 1] + 1) - fromIndex;
-            if (postingCount <= count / PROBES_PER_SEARCH) {
-                return postingCount == 0
-                        ? 0
-                        : searchBatch(fromIndex, postingCount, docIds, count, batchIndexes, postingIndexes);
-            }
+        int matchCount = trySearchBatch(docIds, count, batchIndexes, postingIndexes);
+        if (matchCount >= 0) {
+            return matchCount;
         }
-        postings.getDocIds().findIndexes(docIds, count, docIds[0], docIds[count - 1], postingIndexes);
+        probeList(docIds, count, postingIndexes);
         return IntBatches.compactNonNegative(postingIndexes, count, batchIndexes);
+    }
+
+    private void probeList(int[] docIds, int count, int[] postingIndexes) throws IOException {
+        postings.getDocIds().findIndexes(docIds, count, docIds[0], docIds[count - 1], postingIndexes);
+    }
+
+    /** As {@link #findPostings}, but returns -1 if probing the list is cheaper. */
+    private int trySearchBatch(int[] docIds, int count, int[] batchIndexes, int[] postingIndexes) throws IOException {
+        if (count < MIN_LOCATED_COUNT) {
+            return -1;
+        }
+        int fromIndex = findIndex(docIds[0]);
+        int postingCount = findIndex(docIds[count - 1] + 1) - fromIndex;
+        if (postingCount > count / PROBES_PER_SEARCH) {
+            return -1;
+        }
+        return postingCount == 0
+                ? 0
+                : searchBatch(fromIndex, postingCount, docIds, count, batchIndexes, postingIndexes);
     }
 
     /** The binary searches advance together, so that none waits for its previous step. */

@@ -32,6 +32,11 @@ final class TermPlan extends Plan {
     }
 
     @Override
+    boolean hasOnlyTerms() {
+        return true;
+    }
+
+    @Override
     OpeningOrder getOpeningOrder() {
         return OpeningOrder.TERM;
     }

@@ -29,6 +29,7 @@ public final class Workspace {
     public final Pool<long[]> longs = new Pool<>(() -> new long[BATCH_SIZE]);
     final Pool<double[]> doubles = new Pool<>(() -> new double[BATCH_SIZE]);
     final Pool<WindowBitSet> bitSets = new Pool<>(WindowBitSet::new);
+    final Pool<DocIdUnion> unions = new Pool<>(DocIdUnion::new);
 
     /** The methods that this thread has used, by which a test shows that it covers them all. */
     public final Set<AccessMethod> usedMethods = EnumSet.noneOf(AccessMethod.class);
@@ -137,6 +138,7 @@ public final class Workspace {
         floats.usedCount = 0;
         longs.usedCount = 0;
         doubles.usedCount = 0;
+        unions.usedCount = 0;
         if (bitSets.usedCount > 0) {
             bitSets.usedCount = 0;
             bitSets.elements.clear();
