@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.read;
 
-import dev.tidemark.channel.readpoint.ObservedPoint;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.transport.SendBatch;
 import java.time.Duration;
@@ -13,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  * Lets reads share an exchange, whose three calls cost more than a typical search. A read waits until {@code interval}
  * has passed since the previous exchange began, or until its batch is full. Waiting only makes the exchange begin
  * later, so I4 holds. See journal/search-speed.md. Thread-safe.
+ *
+ * @param <P> the read point, with whatever else the reads of one batch share
  */
-final class ExchangeBatcher {
-    private static final int MAX_BATCH_SIZE = 32;
+final class ExchangeBatcher<P> {
+    static final int MAX_BATCH_SIZE = 32;
 
     /** Clients that each wait for their response fill every batch to the same size; waiting longer only slows them. */
     private static final int EQUAL_BATCH_COUNT = 3;
@@ -29,10 +30,10 @@ final class ExchangeBatcher {
     private final EventLoop loop;
     private final Executor dispatcher;
     private final long intervalNanos;
-    private final Supplier<CompletableFuture<ObservedPoint>> exchange;
+    private final Supplier<CompletableFuture<P>> exchange;
 
     // All guarded by this.
-    private @Nullable CompletableFuture<ObservedPoint> batch;
+    private @Nullable CompletableFuture<P> batch;
     private long batchNumber;
     private int batchSize;
     private long lastStartNanos;
@@ -41,11 +42,7 @@ final class ExchangeBatcher {
     private long learnedUntilNanos;
 
     /** {@code dispatcher} runs the reads of large batches, off the one thread that receives all exchanges. */
-    ExchangeBatcher(
-            EventLoop loop,
-            Executor dispatcher,
-            Duration interval,
-            Supplier<CompletableFuture<ObservedPoint>> exchange) {
+    ExchangeBatcher(EventLoop loop, Executor dispatcher, Duration interval, Supplier<CompletableFuture<P>> exchange) {
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.intervalNanos = interval.toNanos();
@@ -55,8 +52,8 @@ final class ExchangeBatcher {
     }
 
     /** Returns the result of an exchange that begins after this call. */
-    CompletableFuture<ObservedPoint> requestPoint() {
-        CompletableFuture<ObservedPoint> result;
+    CompletableFuture<P> requestPoint() {
+        CompletableFuture<P> result;
         int size;
         synchronized (this) {
             long nowNanos = loop.getNanoTime();
@@ -77,7 +74,7 @@ final class ExchangeBatcher {
         return result;
     }
 
-    private void expireBatch(long number, CompletableFuture<ObservedPoint> expired) {
+    private void expireBatch(long number, CompletableFuture<P> expired) {
         int size;
         synchronized (this) {
             if (number != batchNumber) {
@@ -110,7 +107,7 @@ final class ExchangeBatcher {
         return size;
     }
 
-    private void startExchange(CompletableFuture<ObservedPoint> result, int size) {
+    private void startExchange(CompletableFuture<P> result, int size) {
         exchange.get()
                 .whenCompleteAsync(
                         (point, failure) -> {

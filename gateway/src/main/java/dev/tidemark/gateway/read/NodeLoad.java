@@ -20,6 +20,15 @@ final class NodeLoad {
     private static final double SAMPLE_WEIGHT = 0.125;
     private static final int BASE_CALL_COUNT = 4;
 
+    /** A call within this process needs no encoding, encryption or system call on either side. */
+    private static final double LOCAL_COST_RATIO = 0.25;
+
+    /** The slowdown at a latency of 20 ms. Beyond it, spreading the calls gains more than avoiding the network. */
+    private static final double MAX_LOCAL_SLOWDOWN = 11;
+
+    /** The slowdown at a latency of 40 ms. Beyond it, each read may be expensive, and is routed separately. */
+    private static final double MAX_GROUPED_SLOWDOWN = 21;
+
     /** A node that has been unavailable for this long may have restarted, with a cold JIT compiler and empty caches. */
     private static final long MIN_RESTART_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -141,12 +150,21 @@ final class NodeLoad {
         return 1 + Math.max(estimateLatency(nowNanos), stallNanos) / BASE_LATENCY_NANOS;
     }
 
-    /** The latency is squared, so that a slow node gets far less than a share in proportion to its speed. */
-    synchronized double computeCost(long nowNanos) {
+    /** Returns whether the node should get further reads of the batch of which it has just got one. */
+    synchronized boolean acceptsGroup(long nowNanos) {
+        return !isOverloaded(nowNanos) && computeSlowdown(nowNanos) < MAX_GROUPED_SLOWDOWN;
+    }
+
+    /**
+     * The latency is squared, so that a slow node gets far less than a share in proportion to its speed. A node that is
+     * {@code local} to the gateway and fast is preferred, for a whole batch of reads.
+     */
+    synchronized double computeCost(long nowNanos, boolean local) {
         double slowdown = computeSlowdown(nowNanos);
-        return !checkCallLimit(nowNanos)
-                ? Double.POSITIVE_INFINITY
-                : slowdown * slowdown * (BASE_CALL_COUNT + callCount);
+        double callFactor = local && slowdown < MAX_LOCAL_SLOWDOWN
+                ? LOCAL_COST_RATIO * (BASE_CALL_COUNT + Math.max(0, callCount - ExchangeBatcher.MAX_BATCH_SIZE))
+                : BASE_CALL_COUNT + callCount;
+        return !checkCallLimit(nowNanos) ? Double.POSITIVE_INFINITY : slowdown * slowdown * callFactor;
     }
 
     private double estimateLatency(long nowNanos) {

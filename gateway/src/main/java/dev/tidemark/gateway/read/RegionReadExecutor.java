@@ -2,6 +2,7 @@ package dev.tidemark.gateway.read;
 
 import dev.tidemark.channel.readpoint.CatalogCache;
 import dev.tidemark.channel.readpoint.ExchangeClient;
+import dev.tidemark.channel.readpoint.ObservedPoint;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.RegionStatusPoller;
 import dev.tidemark.core.config.CoreSettings;
@@ -23,10 +24,10 @@ public final class RegionReadExecutor implements RegionReader {
 
     private final RoleContext context;
     private final long staleAfterMs;
-    private final ExchangeBatcher exchanges;
+    private final ExchangeBatcher<ScatterSession> exchanges;
     private final CatalogCache catalogs;
     private final ReplicaRouter router;
-    private final HedgeTimer hedgeTimer = new HedgeTimer();
+    private final HedgeTimer hedgeTimer;
     private final RetryBudget retryBudget = new RetryBudget();
     private final ReadMetrics metrics;
     private final IndexNodeReachability reachability;
@@ -36,18 +37,19 @@ public final class RegionReadExecutor implements RegionReader {
 
     private RegionReadExecutor(RoleContext context, HomeClient home, Executor dispatcher) {
         this.context = context;
+        hedgeTimer = new HedgeTimer(context.loop());
         staleAfterMs = context.settings().get(CoreSettings.STALE_AFTER).toMillis();
         metrics = ReadMetrics.registerMeters(context.metrics());
         catalogs = new CatalogCache(context);
         ExchangeClient exchangeClient = new ExchangeClient(context, catalogs::clearCatalogs);
-        exchanges = new ExchangeBatcher(
+        exchanges = new ExchangeBatcher<>(
                 context.loop(),
                 dispatcher,
                 context.settings().get(GatewaySettings.READ_BATCH_INTERVAL),
                 () -> ReadMetrics.timeFuture(context.loop(), metrics.exchange(), exchangeClient.exchange(Tick.ZERO))
-                        .thenApply(point -> {
+                        .thenCompose(point -> {
                             observeLag(point.findLagMs(context.loop().getNanoTime()), home);
-                            return point;
+                            return createSession(point);
                         }));
         router = new ReplicaRouter(context);
         reachability = new IndexNodeReachability(context);
@@ -62,9 +64,7 @@ public final class RegionReadExecutor implements RegionReader {
 
     /** {@code dispatcher} starts the reads that share an exchange, if they are many. */
     public static RegionReadExecutor start(RoleContext context, HomeClient home, Executor dispatcher) {
-        RegionReadExecutor executor = new RegionReadExecutor(context, home, dispatcher);
-        executor.hedgeTimer.start(context.loop());
-        return executor;
+        return new RegionReadExecutor(context, home, dispatcher);
     }
 
     @Override
@@ -102,10 +102,13 @@ public final class RegionReadExecutor implements RegionReader {
 
     /** Returns a session at the point of an exchange that begins after this call. */
     CompletableFuture<ScatterSession> openSession() {
-        return ReadMetrics.timeFuture(context.loop(), metrics.pointWait(), exchanges.requestPoint())
-                .thenCompose(point -> catalogs.fetchCatalog(point.tick().catalogSeqNo())
-                        .thenApply(catalog ->
-                                new ScatterSession(context, router, hedgeTimer, retryBudget, metrics, point, catalog)));
+        return ReadMetrics.timeFuture(context.loop(), metrics.pointWait(), exchanges.requestPoint());
+    }
+
+    private CompletableFuture<ScatterSession> createSession(ObservedPoint point) {
+        return catalogs.fetchCatalog(point.tick().catalogSeqNo())
+                .thenApply(catalog -> new ScatterSession(
+                        context, router, new ReadGroup(), hedgeTimer, retryBudget, metrics, point, catalog));
     }
 
     /** Returns the point of {@code session} with its freshness at this moment. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns shards to responsive index nodes: to holders of the read point first, and among those by {@link NodeLoad},
- * with a preference for nodes that hold many of the shards. Thread-safe.
+ * with a preference for the local node and for nodes that hold many of the shards. Thread-safe.
  */
 final class ReplicaRouter {
     record Assignment(NodeLoad node, List<ShardId> shards) {}
@@ -96,7 +96,8 @@ final class ReplicaRouter {
         List<Holder> holders = new ArrayList<>(indexesByNode.size());
         indexesByNode.forEach((node, shardIndexes) -> {
             if (!excludedNodes.contains(node) && isResponsive(node)) {
-                holders.add(new Holder(node, node.computeCost(nowNanos), shardIndexes));
+                boolean local = node.getName().equals(context.node().name());
+                holders.add(new Holder(node, node.computeCost(nowNanos, local), shardIndexes));
             }
         });
         return holders;

@@ -44,6 +44,9 @@ final class ScatterRound<R> {
         final long startNanos;
         List<Call> replacements = List.of();
 
+        /** Follows a search for a hedge that found no replica, so that an overload does not repeat it at every sweep. */
+        long nextHedgeNanos;
+
         @Nullable
         R response;
 
@@ -56,6 +59,7 @@ final class ScatterRound<R> {
             calledNodes = new ArrayList<>(replacedNodes);
             calledNodes.add(node);
             startNanos = nowNanos;
+            nextHedgeNanos = nowNanos;
         }
     }
 
@@ -228,13 +232,18 @@ final class ScatterRound<R> {
         int status = failure instanceof ApiException error ? error.getStatus() : 0;
         boolean failsOnEveryReplica = status != 0 && status != OVERLOADED_STATUS && status != 500;
         boolean addsLoad = failure == null || status == OVERLOADED_STATUS;
-        if (failsOnEveryReplica || (addsLoad && session.retryBudget().isEmpty())) {
+        if (failsOnEveryReplica
+                || (addsLoad && session.retryBudget().isEmpty())
+                || (failure == null && nowNanos - call.nextHedgeNanos < 0)) {
             return List.of();
         }
         List<ReplicaRouter.Assignment> assignments =
                 session.router().assignShards(session, call.shards, call.calledNodes);
         if (failure == null
-                && assignments.stream().anyMatch(assignment -> assignment.node().isOverloaded(nowNanos))) {
+                && (assignments.isEmpty()
+                        || assignments.stream()
+                                .anyMatch(assignment -> assignment.node().isOverloaded(nowNanos)))) {
+            call.nextHedgeNanos = nowNanos + 2 * HEDGE_DELAY_NANOS;
             return List.of();
         }
         if (addsLoad) {

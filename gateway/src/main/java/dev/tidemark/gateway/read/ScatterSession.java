@@ -21,10 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** A read point, and the means to call its replicas. Thread-safe. */
+/** The read point of one batch of reads, and the means to call its replicas. Thread-safe. */
 record ScatterSession(
         RoleContext context,
         ReplicaRouter router,
+        ReadGroup group,
         HedgeTimer hedgeTimer,
         RetryBudget retryBudget,
         ReadMetrics metrics,
@@ -57,13 +58,14 @@ record ScatterSession(
         if (shards.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        List<ReplicaRouter.Assignment> assignments = router.assignShards(this, shards, List.of());
+        long nowNanos = context.loop().getNanoTime();
+        ReadGroup.Route route = (laterRound ? new ReadGroup() : group).routeRead(this, shards, nowNanos);
+        List<ReplicaRouter.Assignment> assignments = route.assignments();
         if (assignments.isEmpty()) {
             return CompletableFuture.failedFuture(
                     new ReplicaUnavailableException("no responsive replica of shards " + shards));
         }
         // A read that one node rejects has wasted the work of the others, so it is rejected before any call.
-        long nowNanos = context.loop().getNanoTime();
         for (ReplicaRouter.Assignment assignment : assignments) {
             if (!laterRound && !assignment.node().checkCallLimit(nowNanos)) {
                 return CompletableFuture.failedFuture(
@@ -80,8 +82,7 @@ record ScatterSession(
                 answers.forEach(answer -> router.getLoad(answer.node()).observeFirstRound(durationNanos));
                 return answers;
             });
-            router.assignProbes(this, assignments)
-                    .forEach(probe -> sendRequest(probe.node(), requestFactory.apply(probe.shards())));
+            route.probes().forEach(probe -> sendRequest(probe.node(), requestFactory.apply(probe.shards())));
         }
         return ReadMetrics.timeFuture(
                 context.loop(), laterRound ? metrics.laterRound() : metrics.firstRound(), responses);

@@ -19,7 +19,8 @@ class ExchangeBatcherTest {
 
     private final Simulation simulation = new Simulation(1);
     private final EventLoop loop = simulation.createLoop();
-    private final ExchangeBatcher batcher = new ExchangeBatcher(loop, loop, INTERVAL, this::startExchange);
+    private final ExchangeBatcher<ObservedPoint> batcher =
+            new ExchangeBatcher<>(loop, loop, INTERVAL, this::startExchange);
     private final List<Long> waitNanos = new ArrayList<>();
     private int exchangeCount;
 

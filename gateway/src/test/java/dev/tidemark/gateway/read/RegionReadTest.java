@@ -38,6 +38,32 @@ class RegionReadTest {
     }
 
     @Test
+    void prefersTheLocalReplicaOnlyWhileItIsFast() {
+        SimulatedReadRegion colocated = new SimulatedReadRegion(1, List.of(List.of("gateway-0", "b")));
+        SimulatedReadRegion.IndexNode localNode = colocated.getNode("gateway-0");
+        SimulatedReadRegion.IndexNode remoteNode = colocated.getNode("b");
+        EventLoop.Timer reads = colocated.startReads(2_000);
+        colocated.measureFor(Duration.ofSeconds(2));
+        colocated.measureFor(Duration.ofSeconds(1));
+        assertThat(localNode.callCount).isGreaterThan(1_900);
+
+        localNode.delayMillis = () -> 30;
+        colocated.measureFor(Duration.ofSeconds(2));
+        assertThat(localNode.callCount).isLessThan(200);
+
+        // The load needs both replicas.
+        reads.cancel();
+        localNode.delayMillis = () -> 1;
+        localNode.serviceTime = Duration.ofMillis(20);
+        remoteNode.serviceTime = Duration.ofMillis(20);
+        colocated.startReads(80);
+        colocated.measureFor(Duration.ofSeconds(5));
+        colocated.measureFor(Duration.ofSeconds(5));
+        assertThat(colocated.failureStatuses).isEmpty();
+        assertThat(Collections.max(colocated.latencies)).isLessThan(Duration.ofMillis(150));
+    }
+
+    @Test
     void warmsUpARestartedReplicaWithoutDelayingAnyRead() {
         region.startReads(1_000);
         region.measureFor(Duration.ofSeconds(1));
@@ -324,5 +350,30 @@ class RegionReadTest {
                         .mapToInt(node -> uneven.getNode(node).callCount)
                         .sum())
                 .isBetween(490, 525);
+    }
+
+    /** Each node serves 13,333 calls a second, like eight cores at 600 µs per call. */
+    @Test
+    void balancesFourCopiesAtEightyFivePercentOfTheirCapacity() {
+        List<List<String>> placement = IntStream.range(0, 3)
+                .mapToObj(shard ->
+                        Stream.of("a", "b", "c", "d").map(copy -> copy + shard).toList())
+                .toList();
+        SimulatedReadRegion peak = new SimulatedReadRegion(6, placement);
+        List<SimulatedReadRegion.IndexNode> nodes =
+                placement.stream().flatMap(List::stream).map(peak::getNode).toList();
+        for (SimulatedReadRegion.IndexNode node : nodes) {
+            node.serviceTime = Duration.ofNanos(75_000);
+            node.delayMillis = () -> peak.simulation.getRandom().nextInt(2, 6);
+        }
+        peak.startReads(45_000);
+        peak.measureFor(Duration.ofSeconds(2));
+        peak.measureFor(Duration.ofSeconds(1));
+
+        Collections.sort(peak.latencies);
+
+        assertThat(peak.failureStatuses).isEmpty();
+        assertThat(peak.latencies.get(peak.latencies.size() * 99 / 100)).isLessThan(Duration.ofMillis(15));
+        assertThat(nodes.stream().mapToInt(node -> node.callCount).sum()).isBetween(134_000, 138_000);
     }
 }

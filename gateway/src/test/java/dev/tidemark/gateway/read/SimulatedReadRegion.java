@@ -132,12 +132,17 @@ final class SimulatedReadRegion {
                 "eu",
                 Stream.of(RELAYS, indexNodes.keySet(), gateways)
                         .flatMap(Collection::stream)
+                        .distinct()
                         .map(name -> new NodeSpec(
                                 name,
                                 "eu",
                                 RELAYS.contains(name)
                                         ? List.of(Role.LOG, Role.RELAY)
-                                        : List.of(gateways.contains(name) ? Role.GATEWAY : Role.INDEX),
+                                        : Stream.of(Role.GATEWAY, Role.INDEX)
+                                                .filter(role -> role == Role.GATEWAY
+                                                        ? gateways.contains(name)
+                                                        : indexNodes.containsKey(name))
+                                                .toList(),
                                 "127.0.0.1",
                                 1,
                                 2,

@@ -19,16 +19,21 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The searches and document lookups of a {@link CpuScheduler}. Most reads take less time than waking a thread with cold
- * caches and writing a response, and gateways send them in batches. So one worker runs several in a row and completes
- * them together. A read that is slow delays the others by one or two {@link #CHECK_INTERVAL}s, after which further
- * workers start. See journal/search-speed.md. Thread-safe.
+ * The searches and document lookups of a {@link CpuScheduler}. Gateways send reads in batches, and a short one takes
+ * less time than waking a thread with cold caches. So workers start by the expected duration of the queued reads, and
+ * complete them together. A read that is unexpectedly slow delays the others by one or two {@link #CHECK_INTERVAL}s, after
+ * which further workers start. See journal/search-speed.md. Thread-safe.
  */
 public final class ReadQueue {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(2);
     private static final long MAX_WAIT_NANOS = CHECK_INTERVAL.toNanos() / 2;
 
-    /** A further worker starts for this many queued reads. More than that for all workers is a backlog. */
+    /** A further worker starts if a new read is expected to wait for this long. */
+    private static final long MAX_EXPECTED_WAIT_NANOS = 300_000;
+
+    private static final int AVERAGED_READ_COUNT = 16;
+
+    /** More queued reads than this for each possible worker are a backlog. */
     private static final int QUEUED_TASKS_PER_WORKER = 8;
 
     /** The queueing delay from which background work gets only its minimum share. */
@@ -64,6 +69,7 @@ public final class ReadQueue {
     private double recentWaitNanos;
     private double recentReadCount;
     private long lastAveragingNanos;
+    private long meanReadNanos;
     private int workerCount;
     private int runningCount;
     private boolean checkScheduled;
@@ -124,7 +130,8 @@ public final class ReadQueue {
             (laterRound ? laterRounds : firstRounds).add(task);
             // A worker that runs no read may still be encoding a large response.
             boolean hasBusyWorker = workerCount > 0;
-            if (getQueueSize() > workerCount * QUEUED_TASKS_PER_WORKER) {
+            int waitingCount = getQueueSize() - (workerCount - runningCount);
+            if (waitingCount * meanReadNanos >= workerCount * MAX_EXPECTED_WAIT_NANOS) {
                 startWorkers(1);
             }
             if (hasBusyWorker || getQueueSize() > 1) {
@@ -246,9 +253,10 @@ public final class ReadQueue {
 
     private void runWorker() {
         for (Task<?> task = takeTask(); task != null; task = takeTask()) {
-            delayTimer.record(loop.getNanoTime() - task.submittedNanos, TimeUnit.NANOSECONDS);
+            long startNanos = loop.getNanoTime();
+            delayTimer.record(startNanos - task.submittedNanos, TimeUnit.NANOSECONDS);
             task.executeRead();
-            completeTasks(recordExecution(task));
+            completeTasks(recordExecution(task, startNanos));
 
             CpuScheduler.yieldCpu();
         }
@@ -270,12 +278,16 @@ public final class ReadQueue {
     }
 
     /** Returns the tasks to complete now. The others are left to a later task, or to the check. */
-    private synchronized List<Task<?>> recordExecution(Task<?> task) {
+    private synchronized List<Task<?>> recordExecution(Task<?> task, long startNanos) {
         runningCount--;
         long nowNanos = loop.getNanoTime();
         firstFinishedNanos = finishedTasks.isEmpty() ? nowNanos : firstFinishedNanos;
         finishedTasks.add(task);
-        if (closed || getQueueSize() == 0 || nowNanos - firstFinishedNanos >= MAX_WAIT_NANOS) {
+        meanReadNanos +=
+                (Math.min(nowNanos - startNanos, CHECK_INTERVAL.toNanos()) - meanReadNanos) / AVERAGED_READ_COUNT;
+        // A single running read may be a slow one.
+        boolean expectsResult = getQueueSize() > 0 || runningCount > 1;
+        if (closed || !expectsResult || nowNanos - firstFinishedNanos >= MAX_WAIT_NANOS) {
             return takeFinishedTasks();
         }
         scheduleCheck();

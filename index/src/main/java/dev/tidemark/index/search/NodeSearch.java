@@ -35,7 +35,7 @@ final class NodeSearch {
     private static final double SHARE_MARGIN = 3.5;
 
     /** The same for the hits that are sent at once. The gateway fetches any other; see journal/read-path.md. */
-    private static final double FETCH_MARGIN = 1;
+    private static final double FETCH_MARGIN = 1.6;
 
     /** A node sends no hit at once if it expects this many to be unused, which cost as much as a call that fetches. */
     private static final int MAX_UNUSED_HIT_COUNT = 10;

@@ -249,6 +249,10 @@ final class Connections {
         if (handshake.lane() == Lane.LIVE) {
             Sockets.raiseReceiveWindow(channel);
         }
+        membership
+                .getTopology()
+                .findNode(handshake.sourceNode())
+                .ifPresent(node -> Sockets.selectCongestionControl(channel, handshake.lane(), isRemote(node)));
         Connection connection = createConnection(handshake.sourceNode(), handshake.lane());
         channel.pipeline().addLast(HeartbeatHandler.createForAcceptor(connection));
         Handshake.writeText(channel, handshake.formatAcceptance());

@@ -139,9 +139,7 @@ final class Dialer {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        if (isLocalLiveLane()) {
-                            Sockets.selectLossBasedCongestionControl(channel);
-                        }
+                        Sockets.selectCongestionControl(channel, handshake.lane(), remote);
                         Handshake.initializeChannel(channel, tls).whenComplete((answer, failure) -> {
                             if (failure == null) {
                                 completeHandshake(attempt, channel, answer, startNanos);

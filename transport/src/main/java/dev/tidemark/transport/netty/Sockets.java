@@ -1,5 +1,6 @@
 package dev.tidemark.transport.netty;
 
+import dev.tidemark.transport.Lane;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
@@ -89,11 +90,12 @@ public final class Sockets {
     }
 
     /**
-     * Selects Reno, which Linux allows every process by default, for a socket that has yet to connect. BBR sizes its window
-     * for the least round trip, which inside a region is far below that of a host that is short of CPU.
+     * Inside a region, selects Reno, which Linux allows every process by default. BBR sizes its window for the least round
+     * trip, which is far below that of a busy host, and closes it to four packets every 10 s. The bulk lane keeps the host's
+     * default, because under Reno it would fill the network's queues.
      */
-    static void selectLossBasedCongestionControl(Channel channel) {
-        if (channel instanceof EpollSocketChannel) {
+    static void selectCongestionControl(Channel channel, Lane lane, boolean remote) {
+        if (channel instanceof EpollSocketChannel && !remote && lane != Lane.BULK) {
             try {
                 channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
             } catch (ChannelException _) {

@@ -3,6 +3,7 @@ package dev.tidemark.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.transport.Lane;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
@@ -15,7 +16,7 @@ class SocketsTest {
         assumeTrue(Epoll.isAvailable());
         EpollSocketChannel channel = new EpollSocketChannel();
         try {
-            Sockets.selectLossBasedCongestionControl(channel);
+            Sockets.selectCongestionControl(channel, Lane.REQUEST, false);
 
             assertThat(StandardCharsets.US_ASCII
                             .decode(channel.config().getOption(Sockets.TCP_CONGESTION))
