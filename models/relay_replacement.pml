@@ -13,10 +13,13 @@
  * Relay FAULTY may also restart once with any older register and voting set, at any time. Its merge is a floor
  * only if relay 3 is at its own, or is no member.
  *
+ * With POWER_LOSS, relay 3 may also lose its floor once, and keep its disk. That has a mark once the relay has answered a gateway,
+ * and a merge that sees the mark is a floor. Relay 3 must then get one without home.
+ *
  * Checked: a read returns no less than any read that finished before it began. With DEAD, also that relay 3 gets a
  * floor while that relay is down and home is unreachable.
  *
- * Parameters: TICKS ticks; RESTARTS, 0 or 1; FAULTY, 0, 1 or 3; DEAD, 0 or 2.
+ * Parameters: TICKS ticks; RESTARTS, 0 or 1; FAULTY, 0, 1 or 3; DEAD, 0 or 2; POWER_LOSS; GATEWAYS, 1 or 2.
  * Incarnation numbers are left to read_point.pml, so no round of a read spans the restart here.
  *
  * Each flag removes one rule:
@@ -29,6 +32,8 @@
  *   HANDOVER_TWICE      a restarted new relay takes the handover as its floor again
  *   ONE_ROUND           the new relay merges each peer once
  *   INCOMPLETE_MERGE    a merge is a floor although two of its registers have none
+ *   NO_MARK             a merge ignores the mark
+ *   NO_MARK_RESET       the new relay keeps the mark of an earlier membership
  *   STALE_MERGE         a restarted relay completes its merge with the old set, although a peer knows the new one
  *   FLOOR_WITHOUT_LOG   a restarted relay answers at home's floor before its log has the catalog at that position
  */
@@ -39,6 +44,9 @@
 #define RESTARTS 1
 #endif
 
+#ifndef GATEWAYS
+#define GATEWAYS 2
+#endif
 #ifndef FAULTY
 #define FAULTY 1
 #endif
@@ -60,6 +68,17 @@
 #define IS_COMPLETE(r) AT_FLOOR(r)
 #endif
 
+#ifdef NO_MARK
+#define HAS_MARK false
+#else
+#define HAS_MARK new_voted
+#endif
+#ifdef POWER_LOSS
+#define MARK_VOTE(r) new_voted = new_voted || r == NEW
+#else
+#define MARK_VOTE(r) skip
+#endif
+
 typedef Relay { byte tick; byte floor; bit version };
 Relay relay[4];
 
@@ -67,6 +86,11 @@ byte home_tick;      /* committed at home; the bound on candidates */
 bit home_version;
 byte returned_tick;  /* history: the highest result of a finished read */
 bool new_restarted;  /* an earlier process of the new relay may have voted */
+#ifdef NO_MARK_RESET
+bool new_voted = true;
+#else
+bool new_voted;      /* the mark on the new relay's disk */
+#endif
 bool in_round[2];    /* by gateway: between its two replies */
 
 inline choose(variable, maximum) {
@@ -95,6 +119,7 @@ proctype Gateway(byte g) {
   byte candidate, lower_bound, first, second, first_tick;
   bit first_version;
   bool writing_back, finished;
+  g < GATEWAYS;
 start_read:
   atomic { lower_bound = returned_tick; choose(candidate, home_tick) }
 first_reply:
@@ -105,7 +130,7 @@ first_reply:
     :: ANSWERS(2, candidate) -> first = 2
     :: ANSWERS(3, candidate) -> first = 3
     fi;
-    relay[first].tick = MAX(relay[first].tick, candidate);
+    relay[first].tick = MAX(relay[first].tick, candidate); MARK_VOTE(first);
     first_tick = relay[first].tick; first_version = relay[first].version; in_round[g] = true
   }
   atomic {
@@ -114,7 +139,7 @@ first_reply:
     /* One round asks the relays of one set, so never both the old and the new relay. */
     :: second != first && !(first == OLD && second == NEW) && !(first == NEW && second == OLD) &&
        ANSWERS(second, candidate) ->
-       relay[second].tick = MAX(relay[second].tick, candidate);
+       relay[second].tick = MAX(relay[second].tick, candidate); MARK_VOTE(second);
        if
 #ifndef NO_FENCE
        :: (first == OLD && relay[second].version) || (second == OLD && first_version)
@@ -159,7 +184,7 @@ inline merge_into_new(peer) {
 #ifdef JOIN_BY_HOME
 #define MAY_ASK_HOME true
 #else
-#define MAY_ASK_HOME ((handed_over || merged_twice) && DEAD == 255)
+#define MAY_ASK_HOME ((handed_over || merged_twice) && DEAD == 255 && !(new_restarted && new_voted))
 #endif
 
 proctype Join() {
@@ -173,7 +198,7 @@ proctype Join() {
 #ifndef ONE_ROUND
        merge_into_new(1);
 #endif
-       merged_twice = true; first_complete = IS_COMPLETE(1)
+       merged_twice = true; first_complete = IS_COMPLETE(1) || HAS_MARK
      }
   :: d_step { !merged_second && DEAD != 2 -> merge_into_new(2); merged_second = true }
   :: d_step {
@@ -191,10 +216,11 @@ proctype Join() {
 #endif
      }
   :: d_step { relay[NEW].floor == UNKNOWN && MAY_ASK_HOME -> relay[NEW].floor = home_tick }
-#if FAULTY == NEW
+#if FAULTY == NEW || defined(POWER_LOSS)
   :: d_step {
        RESTARTS > 0 && !new_restarted && !in_round[0] && !in_round[1] ->
-       relay[NEW].tick = 0; relay[NEW].floor = UNKNOWN;
+       relay[NEW].tick = (FAULTY == NEW -> 0 : relay[NEW].tick); new_voted = new_voted && FAULTY != NEW;
+       relay[NEW].floor = UNKNOWN;
        merged_first = false; merged_second = false; merged_both = false; handed_over = false;
        merged_twice = false; first_complete = false;
 #ifndef HANDOVER_TWICE
@@ -235,7 +261,7 @@ proctype Restart() {
   :: d_step {
        !merged_first ->
        older = FIRST_PEER; merge_into_restarted(older, merged_first);
-       first_complete = older != NEW || IS_COMPLETE(NEW); older = 0
+       first_complete = older != NEW || IS_COMPLETE(NEW) || HAS_MARK; older = 0
      }
   :: d_step { !merged_second -> merge_into_restarted(2, merged_second) }
 #ifndef STALE_MERGE

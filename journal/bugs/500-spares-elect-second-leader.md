@@ -9,7 +9,7 @@ With current disks it rejoined.
 **Cause.** A node without a witness waited only for the members that the best answering log names. Old disks agree on an old group. Before spares, a former member no longer ran.
 
 **Fix.** A recovery with neither a witness nor an active majority also needs answers from a majority of the topology's log nodes. `--force-recovery` overrides that.
-Restricting the rule to nodes that are spares would miss a move in which only one has left. The rule only delays a step of `models/log_restart.pml`, which has no topology, so the model is unchanged.
+Restricting the rule to nodes that are spares would miss a move in which only one has left. `models/second_home.pml` is violated without the rule (`NO_TOPOLOGY_MAJORITY`).
 
 **Test.** `LogMembershipTest.electsNoLeaderAmongSparesWithLogsFromBeforeTheMove`.
 

@@ -19,4 +19,7 @@ Within the probe's timeout of 3 s, A and B could publish a point above the probe
 The next probe follows within 100 ms. No test covers the condition. After `--force-recovery`, only one peer is fenced, so the bound assumes that the other peer and the leaving relay publish nothing.
 
 **The first rule was too broad.** Simulation seed 26 cut the power of an isolated region whose joining relay had voted, but was not admitted yet. No register was complete, so the region answered nothing.
-The rule now applies only until the joining relay has voted, and a relay clears that mark when it joins. A power loss before that vote still waits for home. The model has no such mark, and no second reader has seen this change.
+The rule now applies only until the joining relay has voted, and a relay clears that mark when it joins. A power loss before that vote still waits for home. 
+
+A further independent model read this change, and found no fault: the mark is stored only with a register that has reached its floor, and is cleared in the same write as the new voting set, or an earlier one.
+It added `HomeFloorTest.resumesWithoutHomeAfterAPowerLossOnceTheJoiningRelayHasVoted` and `ignoresTheVotesOfAJoiningRelayFromItsEarlierMembership`, and `POWER_LOSS`, `NO_MARK` and `NO_MARK_RESET` in the model.

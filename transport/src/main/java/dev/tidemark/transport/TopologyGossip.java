@@ -62,6 +62,7 @@ public final class TopologyGossip {
         versionStore = new RequiredVersionStore(disk, membership.getVersions());
         file = createFile(disk);
         storedSnapshot = membership.getSnapshot();
+        membership.setStoredSeqNo(storedSnapshot.seqNo());
         peerIndex = context.node().name().hashCode();
     }
 
@@ -151,6 +152,7 @@ public final class TopologyGossip {
         try {
             file.writeValue(snapshot);
             storedSnapshot = snapshot;
+            membership.setStoredSeqNo(snapshot.seqNo());
         } catch (UncheckedIOException e) {
             LOG.warn("cannot store the topology; retrying: {}", e.getMessage());
         }
@@ -178,23 +180,29 @@ public final class TopologyGossip {
                 .toList();
     }
 
+    static CompletableFuture<TopologyResponse> requestTopology(RoleContext context, NodeSpec peer, long knownSeqNo) {
+        return context.endpoint()
+                .call(getAddress(peer), Lane.CONTROL, new TopologyRequest(knownSeqNo, BUILD_NUMBER), TIMEOUT);
+    }
+
+    private static Address getAddress(NodeSpec peer) {
+        return new Address(peer.name(), getGossipRole(peer));
+    }
+
     private void exchangeTopology(NodeSpec peer) {
-        Address address = new Address(peer.name(), getGossipRole(peer));
         Snapshot own = membership.getSnapshot();
-        var _ = context.endpoint()
-                .call(address, Lane.CONTROL, new TopologyRequest(own.seqNo(), BUILD_NUMBER), TIMEOUT)
-                .whenComplete((response, failure) -> {
-                    if (failure != null) {
-                        reachedPeers.remove(peer.name());
-                        return;
-                    }
-                    reachedPeers.add(peer.name());
-                    membership.getVersions().observeBuildNumber(peer.name(), response.featureVersion());
-                    if (response.snapshot() != null) {
-                        membership.offerSnapshot(response.snapshot());
-                    } else if (response.knownSeqNo() < own.seqNo()) {
-                        context.endpoint().send(address, Lane.CONTROL, new TopologyUpdate(own));
-                    }
-                });
+        var _ = requestTopology(context, peer, own.seqNo()).whenComplete((response, failure) -> {
+            if (failure != null) {
+                reachedPeers.remove(peer.name());
+                return;
+            }
+            reachedPeers.add(peer.name());
+            membership.getVersions().observeBuildNumber(peer.name(), response.featureVersion());
+            if (response.snapshot() != null) {
+                membership.offerSnapshot(response.snapshot());
+            } else if (response.knownSeqNo() < own.seqNo()) {
+                context.endpoint().send(getAddress(peer), Lane.CONTROL, new TopologyUpdate(own));
+            }
+        });
     }
 }

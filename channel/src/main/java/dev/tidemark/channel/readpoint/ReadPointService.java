@@ -411,7 +411,8 @@ public final class ReadPointService implements RelayObserver {
                                 status,
                                 replicas.getMeanSearchDelayMicros(),
                                 readiness.listDownNodes(replicas::isLive),
-                                replicas.collectDiskUsages()),
+                                replicas.collectDiskUsages(),
+                                context.membership().getStoredSeqNo()),
                         false,
                         HOME_TIMEOUT);
             }

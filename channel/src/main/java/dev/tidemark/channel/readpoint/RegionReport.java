@@ -12,9 +12,14 @@ import java.util.Objects;
  * @param searchDelayMicros the mean queueing delay of searches on the live index nodes; 0 from release 0.3.0
  * @param downNodes the unavailable nodes of {@code status}, except those that are only recovering
  * @param diskUsages by index node
+ * @param storedTopologySeqNo the position of the catalog whose topology the relay has synced; 0 from release 0.3.0
  */
 public record RegionReport(
-        RegionStatus status, long searchDelayMicros, List<String> downNodes, Map<String, DiskUsage> diskUsages)
+        RegionStatus status,
+        long searchDelayMicros,
+        List<String> downNodes,
+        Map<String, DiskUsage> diskUsages,
+        long storedTopologySeqNo)
         implements Request<Acknowledgement> {
     public RegionReport {
         // Reports of release 0.3.0 lack these components.
@@ -23,7 +28,7 @@ public record RegionReport(
     }
 
     public RegionReport(RegionStatus status, long searchDelayMicros) {
-        this(status, searchDelayMicros, List.of(), Map.of());
+        this(status, searchDelayMicros, List.of(), Map.of(), 0);
     }
 
     public RegionReport(RegionStatus status) {

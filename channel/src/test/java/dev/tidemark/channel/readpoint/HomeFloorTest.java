@@ -16,6 +16,9 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +181,75 @@ class HomeFloorTest {
         var point = client.exchange(Tick.ZERO);
         region.simulation.runFor(Duration.ofSeconds(1));
         assertThat(point).isCompleted();
+    }
+
+    @Test
+    void resumesWithoutHomeAfterAPowerLossOnceTheJoiningRelayHasVoted() {
+        Map<String, SimulatedDisk> disks = startRelaysWithSpare();
+        region.network.getProcess("relay-1").kill();
+        region.admitsRelays = false;
+        region.replaceRelay("relay-1", "relay-4");
+        region.simulation.runFor(Duration.ofSeconds(3));
+        Tick pointBefore = exchangePoint("gateway-1").resultNow();
+
+        region.answersProbes = false;
+        List<String> voters = List.of("relay-2", "relay-3", "relay-4");
+        voters.forEach(relay -> region.network.getProcess(relay).kill());
+        voters.forEach(relay -> region.startRelay(relay, copyDisk(disks, relay)));
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.getLatestCatalog()
+                        .topology()
+                        .getVotingSet(SimulatedRegion.REGION)
+                        .joiningRelay())
+                .isEqualTo("relay-4");
+        assertThat(exchangePoint("gateway-2"))
+                .isCompletedWithValueMatching(point -> point.seqNo() >= pointBefore.seqNo());
+    }
+
+    @Test
+    void ignoresTheVotesOfAJoiningRelayFromItsEarlierMembership() {
+        Map<String, SimulatedDisk> disks = startRelaysWithSpare();
+        region.replaceRelay("relay-1", "relay-4");
+        region.simulation.runFor(Duration.ofSeconds(3));
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> region.network.getProcess(node).kill());
+        region.simulation.runFor(Duration.ofSeconds(2));
+
+        region.network.getProcess("relay-4").kill();
+        region.network.getProcess("relay-2").kill();
+        region.answersProbes = false;
+        region.startRelay("relay-2", copyDisk(disks, "relay-2"));
+        region.replaceRelay("relay-4", "relay-1");
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(exchangePoint("gateway-1"))
+                .as("relay-2 and relay-4 may have published a later point")
+                .isCompletedExceptionally();
+        region.answersProbes = true;
+        SimulatedRegion.INDEX_NODES.forEach(region::startIndexNode);
+        region.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(exchangePoint("gateway-2")).isCompleted();
+    }
+
+    private Map<String, SimulatedDisk> startRelaysWithSpare() {
+        Map<String, SimulatedDisk> disks = new TreeMap<>();
+        List.of("relay-1", "relay-2", "relay-3", "relay-4").forEach(relay -> disks.put(relay, new SimulatedDisk()));
+        disks.forEach(region::startRelay);
+        region.simulation.runFor(Duration.ofSeconds(3));
+        return disks;
+    }
+
+    private SimulatedDisk copyDisk(Map<String, SimulatedDisk> disks, String relay) {
+        return Objects.requireNonNull(disks.get(relay)).copyAfterPowerLoss(region.simulation.getRandom());
+    }
+
+    private CompletableFuture<Tick> exchangePoint(String gatewayName) {
+        RoleContext gateway = region.network.startRole(gatewayName, Role.GATEWAY, Settings.DEFAULTS);
+        gateway.membership().observeCatalog(region.getLatestCatalog());
+        var point = new ExchangeClient(gateway).exchange(Tick.ZERO).thenApply(ObservedPoint::tick);
+        region.simulation.runFor(Duration.ofSeconds(1));
+        return point;
     }
 
     private void enterHistory(String relay, History history) {

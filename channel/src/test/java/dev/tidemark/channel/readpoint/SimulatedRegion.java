@@ -72,6 +72,7 @@ final class SimulatedRegion {
     boolean writing = true;
     boolean connected = true;
     boolean answersProbes = true;
+    boolean admitsRelays = true;
     History homeHistory = new History(List.of(new History.Epoch(7, 1)));
     History.Epoch replicaEpoch;
     private long receivedTickNumber = 1;
@@ -221,10 +222,11 @@ final class SimulatedRegion {
             public <R> CompletableFuture<R> callLeader(
                     Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
                 CompletableFuture<R> response = new CompletableFuture<>();
-                if (request instanceof RegionReport(RegionStatus status, long _, var _, var _)) {
+                if (request instanceof RegionReport(RegionStatus status, long _, var _, var _, var _)) {
                     reportedStatuses.add(status);
                 }
                 if (connected
+                        && admitsRelays
                         && request instanceof RelayAdmission admission
                         && admission.version() == getVotingSet().version()) {
                     commitVotingSet(

@@ -7,7 +7,11 @@ import java.util.function.Predicate;
 /** The newest topology that a node has seen: its configuration's, until it learns that of a catalog. Thread-safe. */
 public final class Membership {
     /** The topology of the catalog at {@code seqNo} of {@code history}; at 0, that of a configuration file. */
-    public record Snapshot(long seqNo, History history, Topology topology) {}
+    public record Snapshot(long seqNo, History history, Topology topology) {
+        public boolean conflictsWith(Snapshot other) {
+            return history.conflictsWith(seqNo, other.history, other.seqNo);
+        }
+    }
 
     private final MemberVersions versions = new MemberVersions();
     private final Predicate<Topology> acceptable;
@@ -15,6 +19,7 @@ public final class Membership {
     /** That of {@code snapshot}, with the log nodes of a restored home if one is known. */
     private volatile Topology topology;
 
+    private volatile long storedSeqNo;
     private boolean hasHomeCatalog;
 
     /**
@@ -53,6 +58,15 @@ public final class Membership {
         return snapshot;
     }
 
+    /** Returns the position of the snapshot that this node would have after a power loss. */
+    public long getStoredSeqNo() {
+        return storedSeqNo;
+    }
+
+    public void setStoredSeqNo(long seqNo) {
+        storedSeqNo = seqNo;
+    }
+
     public MemberVersions getVersions() {
         return versions;
     }
@@ -85,11 +99,11 @@ public final class Membership {
     private void acceptCatalog(Catalog catalog, boolean replacesOtherHistory) {
         versions.raiseRequiredVersion(catalog.clusterVersion());
         Snapshot observed = new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());
-        if (observed.seqNo() > observedSeqNo || conflictsWith(observed)) {
+        if (observed.seqNo() > observedSeqNo || snapshot.conflictsWith(observed)) {
             observedSeqNo = observed.seqNo();
             catalogListener.accept(catalog);
         }
-        boolean otherHistory = awaitsLeaderAfterRestore || conflictsWith(observed);
+        boolean otherHistory = awaitsLeaderAfterRestore || snapshot.conflictsWith(observed);
         if ((otherHistory ? replacesOtherHistory : observed.seqNo() > snapshot.seqNo())
                 && acceptable.test(observed.topology())) {
             replaceSnapshot(observed);
@@ -104,7 +118,7 @@ public final class Membership {
         if (awaitsLeaderAfterRestore || offered.seqNo() <= snapshot.seqNo() || !acceptable.test(offered.topology())) {
             return;
         }
-        if (!conflictsWith(offered)) {
+        if (!snapshot.conflictsWith(offered)) {
             replaceSnapshot(offered);
         } else if (!hasHomeCatalog) {
             topology = topology.addLogNodes(offered.topology());
@@ -114,9 +128,5 @@ public final class Membership {
     private void replaceSnapshot(Snapshot replacement) {
         snapshot = replacement;
         topology = replacement.topology();
-    }
-
-    private boolean conflictsWith(Snapshot other) {
-        return snapshot.history().conflictsWith(snapshot.seqNo(), other.history(), other.seqNo());
     }
 }

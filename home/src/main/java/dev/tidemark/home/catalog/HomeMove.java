@@ -18,8 +18,13 @@ public record HomeMove(CatalogEditor editor) {
      *
      * @param unavailableNodes the log nodes that are not known to be members that follow the leader closely
      * @param leavingNodes the spare and drained log nodes that may still be members
+     * @param outdatedRegions those in which no majority of the voting relays is known to have stored the current log nodes
      */
-    public record GroupStatus(String leaderNode, List<String> unavailableNodes, List<String> leavingNodes) {}
+    public record GroupStatus(
+            String leaderNode,
+            List<String> unavailableNodes,
+            List<String> leavingNodes,
+            List<String> outdatedRegions) {}
 
     public Catalog beginMove(String region) {
         Topology topology = getTopology();
@@ -100,7 +105,14 @@ public record HomeMove(CatalogEditor editor) {
             return Optional.of("region [" + topology.homeRegion() + "] needs " + Topology.MIN_LOG_NODE_COUNT
                     + " active log nodes");
         }
-        return group.leavingNodes().isEmpty() ? Optional.empty() : Optional.of(describeDeparture(leavingRegion));
+        if (!group.leavingNodes().isEmpty()) {
+            return Optional.of(describeDeparture(leavingRegion));
+        }
+        // After a rollback of their disks, the leaving nodes ask any one other region; see models/second_home.pml.
+        return group.outdatedRegions().stream()
+                .filter(region -> !region.equals(leavingRegion))
+                .findFirst()
+                .map(region -> "region [" + region + "] has not stored the new log nodes; if it is lost, remove it");
     }
 
     private static String describeDeparture(String region) {

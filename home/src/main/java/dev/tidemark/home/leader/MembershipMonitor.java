@@ -48,6 +48,7 @@ final class MembershipMonitor {
     private final Duration configuredReplaceAfter;
     private final Map<String, DowntimeTracker> downtimesByRegion = new HashMap<>();
     private final Map<String, Long> planNanosByRegion = new HashMap<>();
+    private final Map<String, Long> storedTopologySeqNosByRelay = new HashMap<>();
     private List<String> logNodes = List.of();
 
     /** A catalog since which {@link #logNodes} has not changed. */
@@ -66,6 +67,7 @@ final class MembershipMonitor {
     /** Returns the catalog after the step that the report calls for. */
     Catalog evaluateReport(RegionReport report, CatalogEditor editor) {
         RegionStatus status = report.status();
+        storedTopologySeqNosByRelay.put(status.relayNode(), report.storedTopologySeqNo());
         DowntimeTracker downtimes = downtimesByRegion.computeIfAbsent(
                 status.region(), _ -> new DowntimeTracker(regions.getReportTimeout()));
         downtimes.addReport(report, editor.catalog().topology(), loop.getNanoTime());
@@ -163,7 +165,17 @@ final class MembershipMonitor {
                 leavingNodes.add(node.name());
             }
         }
-        return new HomeMove.GroupStatus(log.findLeader().orElse(""), unavailableNodes, leavingNodes);
+        List<String> outdatedRegions = topology.listRegions().stream()
+                .filter(region -> !hasStoredLogNodes(topology.listVotingRelays(region)))
+                .toList();
+        return new HomeMove.GroupStatus(log.findLeader().orElse(""), unavailableNodes, leavingNodes, outdatedRegions);
+    }
+
+    private boolean hasStoredLogNodes(List<String> votingRelays) {
+        long storedCount = votingRelays.stream()
+                .filter(relay -> storedTopologySeqNosByRelay.getOrDefault(relay, 0L) >= logNodesSeqNo)
+                .count();
+        return 2 * storedCount > votingRelays.size();
     }
 
     /** A relay that lacks the catalog of a new log node would not list it as unavailable. */

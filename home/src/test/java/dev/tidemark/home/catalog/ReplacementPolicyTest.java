@@ -174,7 +174,8 @@ class ReplacementPolicyTest {
                 topology.listLogNodes().stream()
                         .filter(unavailableNodes::contains)
                         .toList(),
-                leavingNodes);
+                leavingNodes,
+                List.of());
         Set<String> upNodes = topology.nodes().stream()
                 .map(NodeSpec::name)
                 .filter(node -> !expiredNodes.contains(node))

@@ -1,6 +1,7 @@
 package dev.tidemark.home.consensus.member;
 
 import dev.tidemark.core.config.RecoveryOverride;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LogPosition;
@@ -11,11 +12,14 @@ import dev.tidemark.home.consensus.MemberIncarnations;
 import dev.tidemark.home.consensus.MemberStatus;
 import dev.tidemark.home.consensus.MemberWitness.Promises;
 import dev.tidemark.home.consensus.StatusRound;
+import dev.tidemark.home.consensus.ratis.RestoredGroup;
+import dev.tidemark.transport.RelayTopologyPoll;
 import dev.tidemark.transport.RoleContext;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -67,6 +71,7 @@ final class LogRecovery {
     private final LongUnaryOperator termSkip;
     private final long startNanos;
     private final Listener listener;
+    private final RelayTopologyPoll relayPoll;
     private final Set<String> reportedNodes = new TreeSet<>();
 
     /** Null once it is known to be invalid. */
@@ -97,6 +102,7 @@ final class LogRecovery {
         this.incarnation = witness == null ? -1 : witness.incarnation();
         this.startNanos = loop.getNanoTime();
         this.listener = listener;
+        this.relayPoll = new RelayTopologyPoll(context);
         this.lastWarningNanos = loop.getNanoTime();
     }
 
@@ -203,10 +209,9 @@ final class LogRecovery {
             }
         } else if (promises != null) {
             warnPeriodically("cannot vote before a majority of " + memberNodes + " answers with a usable log");
-        } else if (complete && mayBeRolledBack && floors == null && !forced && !hasTopologyMajority(round)) {
-            warnPeriodically(
-                    "cannot vote before a majority of " + context.getTopology().listLogNodes()
-                            + " answers, because its disk may be older than their admission. Start them, or see the option --force-recovery");
+        } else if (complete && mayBeRolledBack && floors == null && !forced) {
+            findTopologyBlocker(best, round)
+                    .ifPresentOrElse(this::warnPeriodically, () -> acceptCompleteRound(answers, true));
         } else if (complete) {
             acceptCompleteRound(answers, mayBeRolledBack);
         } else if (floors != null) {
@@ -225,10 +230,29 @@ final class LogRecovery {
         }
     }
 
-    /** Old disks may agree on a configuration whose members have since left the group, and would elect a second leader. */
-    private boolean hasTopologyMajority(StatusRound round) {
-        List<String> logNodes = context.getTopology().listLogNodes();
-        return 2 * round.listUnresponsiveNodes(logNodes).size() < logNodes.size();
+    /**
+     * Old disks may agree on a configuration whose members have since left the group, and would elect a second leader; see
+     * {@code models/second_home.pml}. A restore has abandoned any later topology that the relays know.
+     */
+    private Optional<String> findTopologyBlocker(MemberStatus best, StatusRound round) {
+        boolean followsRestore = best.lastPosition().equals(RestoredGroup.POSITION)
+                && RestoredGroup.isRestored(
+                        Objects.requireNonNull(best.identity().group()));
+        Optional<Topology> topology = followsRestore ? Optional.of(context.getTopology()) : relayPoll.pollTopology();
+        if (topology.isEmpty()) {
+            return Optional.of(
+                    "cannot vote before the voting relays of another region answer, because its disk may be older"
+                            + " than a move of home. Start or reconnect a region, or see the option --force-recovery");
+        }
+        List<String> logNodes = topology.get().listLogNodes();
+        List<MemberStatus> answers = round.answers().stream()
+                .filter(answer -> answer.identity().group() == null || answer.sharesGroupWith(best))
+                .toList();
+        return 2 * countAnswers(answers, logNodes) > logNodes.size()
+                ? Optional.empty()
+                : Optional.of(
+                        "cannot vote before a majority of " + logNodes
+                                + " answers, because its disk may be older than their admission. Start them, or see the option --force-recovery");
     }
 
     private static long countAnswers(List<MemberStatus> answers, List<String> nodes) {

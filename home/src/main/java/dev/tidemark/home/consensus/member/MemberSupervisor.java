@@ -312,8 +312,10 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     private RatisMember startServer(MemberIdentity identity) throws IOException {
+        Optional<String> fenceReason = storage.readFence();
         RatisMember started =
                 new RatisMember(context, identity, storage, driver, witness, timeouts, this::fetchCheckpoint);
+        fenceReason.ifPresent(started::excludeFromGroup);
         try {
             started.startServer();
         } catch (IOException | RuntimeException e) {

@@ -126,7 +126,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                         log.statusLoop,
                         (_, fence) -> log.supervisor
                                 .findMember()
-                                .ifPresent(member -> fence.maybeExcludeMember(member, context.getTopology())));
+                                .ifPresent(member -> fence.maybeExcludeMember(member, context.getTopology(), storage)));
         log.registerGauges(context.metrics());
         log.supervisorLoop.execute(log.supervisor::startSupervision);
         // The supervisor's loop uses the disk, so it can hang with it.

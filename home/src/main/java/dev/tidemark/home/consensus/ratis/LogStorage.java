@@ -27,6 +27,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  * <pre>
  * identity        the {@link MemberIdentity}
  * configuration   the last applied Raft configuration
+ * fence           why the node must stay out of its group, if it must
  * incarnations    the {@link MemberIncarnations}
  * ratis/GROUP/    Ratis's log segments, term and vote
  * checkpoints/    checkpoints that are being sent or received
@@ -38,6 +39,8 @@ public final class LogStorage {
     /** A serialized configuration entry. Ratis keeps its copy without a checksum, and ignores errors on it. */
     record StoredConfiguration(byte[] entry) {}
 
+    record StoredFence(String reason) {}
+
     private static final int FORMAT_VERSION = 1;
     private static final String RATIS_DIRECTORY = "ratis";
     private static final String LINK_PREFIX = "link_to_";
@@ -45,12 +48,14 @@ public final class LogStorage {
     private final Path directory;
     private final StateFile<MemberIdentity> identityFile;
     private final StateFile<StoredConfiguration> configurationFile;
+    private final StateFile<StoredFence> fenceFile;
 
     public LogStorage(Path directory) {
         this.directory = directory.toAbsolutePath().normalize();
         FileDisk disk = new FileDisk(directory);
         identityFile = new StateFile<>(disk, "identity", FORMAT_VERSION, MemberIdentity.class);
         configurationFile = new StateFile<>(disk, "configuration", FORMAT_VERSION, StoredConfiguration.class);
+        fenceFile = new StateFile<>(disk, "fence", FORMAT_VERSION, StoredFence.class);
     }
 
     public MemberIncarnations openIncarnations() {
@@ -88,6 +93,15 @@ public final class LogStorage {
 
     public void writeIdentity(MemberIdentity identity) {
         identityFile.writeValue(identity);
+    }
+
+    public Optional<String> readFence() {
+        return fenceFile.readValue().map(StoredFence::reason);
+    }
+
+    /** The fence lasts until the log is deleted. */
+    public void writeFence(String reason) {
+        fenceFile.writeValue(new StoredFence(reason));
     }
 
     Optional<LogEntryProto> readConfiguration() throws IOException {
@@ -243,6 +257,7 @@ public final class LogStorage {
     public void deleteLog() throws IOException {
         IOUtils.rm(getRatisDirectory());
         configurationFile.disk().deleteFile(configurationFile.name());
+        fenceFile.disk().deleteFile(fenceFile.name());
     }
 
     private Path getSegmentDirectory(Group group) {

@@ -9,6 +9,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.home.TestPorts;
@@ -22,6 +23,7 @@ import dev.tidemark.protocol.home.BootstrapRequest;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.TopologyGossip;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -61,6 +63,7 @@ public final class LogCluster implements AutoCloseable {
     private final Path directory;
     private final Map<String, String> regionsByNode;
     private final List<NodeSpec> specs = new ArrayList<>();
+    private final List<NodeSpec> relaySpecs = new ArrayList<>();
     private final Map<String, RaftPortProxy> proxies = new ConcurrentHashMap<>();
     private final Map<String, Node> nodes = new ConcurrentSkipListMap<>();
     private final Map<String, InProcessEndpoint> endpoints = new ConcurrentHashMap<>();
@@ -106,7 +109,32 @@ public final class LogCluster implements AutoCloseable {
     }
 
     public Topology getTopology() {
-        return new Topology("home", List.copyOf(specs));
+        return new Topology(
+                "home", Stream.concat(specs.stream(), relaySpecs.stream()).toList());
+    }
+
+    /** Starts a relay of another region, which only gossips the topology of the returned membership. */
+    Membership startRemoteRelay(String name) {
+        NodeSpec spec = new NodeSpec(name, "remote", List.of(Role.RELAY), "127.0.0.1", 0, 0, 0, Map.of());
+        relaySpecs.add(spec);
+        RoleContext context = createContext(spec, settings);
+        TopologyGossip.start(context, new FileDisk(getDirectory(name)));
+        return context.membership();
+    }
+
+    private RoleContext createContext(NodeSpec spec, Map<String, String> nodeSettings) {
+        InProcessEndpoint endpoint = new InProcessEndpoint(
+                new Address(spec.name(), spec.roles().getFirst()),
+                peer -> Optional.ofNullable(endpoints.get(peer)).filter(_ -> isReachable(spec.name(), peer)));
+        endpoints.put(spec.name(), endpoint);
+        return new RoleContext(
+                spec,
+                new Membership(getTopology()),
+                new Settings(nodeSettings),
+                endpoint,
+                roleLoop,
+                new SplittableRandom(1),
+                new SimpleMeterRegistry());
     }
 
     /** Starts every node that is down, bootstraps them if none has ever run, and waits until all have recovered. */
@@ -141,25 +169,15 @@ public final class LogCluster implements AutoCloseable {
 
     public Node startNode(String name) throws IOException {
         int port = TestPorts.reservePort();
-        InProcessEndpoint endpoint = new InProcessEndpoint(
-                new Address(name, Role.LOG),
-                peer -> Optional.ofNullable(endpoints.get(peer)).filter(_ -> isReachable(name, peer)));
+
         Map<String, String> nodeSettings = new HashMap<>(settings);
         if (hasWitnesses) {
             nodeSettings.put(
                     WitnessDirectory.PATH.key(), getDirectory(name + "-witness").toString());
         }
-        RoleContext context = new RoleContext(
-                createSpec(name, port),
-                new Membership(getTopology()),
-                new Settings(nodeSettings),
-                endpoint,
-                roleLoop,
-                new SplittableRandom(1),
-                new SimpleMeterRegistry());
+        RoleContext context = createContext(createSpec(name, port), nodeSettings);
         ListStateMachine state = new ListStateMachine(getDirectory(name).resolve("state"));
         stateMachines.add(state);
-        endpoints.put(name, endpoint);
         Node node = new Node(name, RaftReplicatedLog.start(context, getLogDirectory(name), state), state, context);
         getProxy(name).setTargetPort(port);
         nodes.put(name, node);

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -268,7 +269,62 @@ class LogMembershipTest {
             LogCluster.assertRemainsTrue(() -> spares.stream().allMatch(spare -> spare.state().ledTerm == 0));
             original.listLogNodes().forEach(cluster::killNode);
             cluster.assertConverged();
+
+            cluster.separateNodes(Set.copyOf(original.listLogNodes()));
+            for (String spare : original.listLogNodes()) {
+                publishTopology(cluster.startNode(spare), 1, original);
+            }
+            assertNoLeader(cluster, original.listLogNodes());
         }
+    }
+
+    @Test
+    void electsNoLeaderAmongRestoredSparesWhateverTheyReachOfAnotherRegion(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            Membership currentRelay = cluster.startRemoteRelay("current");
+            Membership outdatedRelay = cluster.startRemoteRelay("outdated");
+            cluster.startRemoteRelay("third");
+            Topology original = cluster.getTopology();
+            outdatedRelay.offerSnapshot(new Membership.Snapshot(1, History.EMPTY, original));
+            List<String> spares = original.listLogNodes();
+            Topology moved = moveLogAndRollBackSpares(cluster);
+            spares.forEach(cluster::killNode);
+            cluster.separateNodes(Set.of("log0", "log1", "log2", "outdated"));
+            currentRelay.offerSnapshot(new Membership.Snapshot(2, History.EMPTY, moved));
+            for (String spare : spares) {
+                publishTopology(cluster.startNode(spare), 1, original);
+            }
+
+            assertNoLeader(cluster, spares);
+            cluster.separateNodes(Set.copyOf(moved.listLogNodes()));
+            assertNoLeader(cluster, spares);
+        }
+    }
+
+    @Test
+    void recoversFromARebootOfEveryNodeOnceTwoRelaysOfAnotherRegionAnswer(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            List<Membership> relays = Stream.of("relay0", "relay1", "relay2")
+                    .map(cluster::startRemoteRelay)
+                    .toList();
+            relays.forEach(
+                    relay -> relay.offerSnapshot(new Membership.Snapshot(1, History.EMPTY, cluster.getTopology())));
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            cluster.killAll();
+            cluster.isolateNode("relay0");
+
+            cluster.startAll();
+
+            cluster.assertConverged();
+        }
+    }
+
+    private static void assertNoLeader(LogCluster cluster, List<String> nodes) {
+        await().during(Duration.ofSeconds(4))
+                .failFast(() ->
+                        nodes.stream().anyMatch(node -> cluster.getNode(node).state().ledTerm != 0))
+                .until(() -> true);
     }
 
     /** Moves the log to three new nodes, restarts the old ones cut off and with earlier disks, and returns the new topology. */

@@ -1,0 +1,75 @@
+package dev.tidemark.transport;
+
+import dev.tidemark.core.catalog.Membership.Snapshot;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.transport.TopologyGossip.TopologyResponse;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Asks the voting relays of the other regions for their topology, on behalf of a node whose whole region may have old disks.
+ * {@code models/second_home.pml} checks the quorum. Confined to the context's loop.
+ */
+public final class RelayTopologyPoll {
+    private final RoleContext context;
+    private final Set<String> pendingRelays = new HashSet<>();
+    private final Map<String, TopologyResponse> responsesByRelay = new HashMap<>();
+
+    public RelayTopologyPoll(RoleContext context) {
+        this.context = context;
+    }
+
+    /**
+     * Sends the outstanding requests. Returns the newest topology of this node's history, which may lack this node, once another
+     * region has answered or if there is none.
+     */
+    public Optional<Topology> pollTopology() {
+        Topology topology = context.getTopology();
+        List<List<String>> votingSets = topology.listRegions().stream()
+                .filter(region -> !region.equals(context.node().region()))
+                .map(topology::listVotingRelays)
+                .toList();
+        votingSets.stream().flatMap(List::stream).forEach(relay -> maybeSendRequest(topology, relay));
+        if (!votingSets.isEmpty() && votingSets.stream().noneMatch(this::hasQuorum)) {
+            return Optional.empty();
+        }
+        Snapshot own = context.membership().getSnapshot();
+        return Optional.of(responsesByRelay.values().stream()
+                .flatMap(response -> Stream.ofNullable(response.snapshot()))
+                .filter(other -> other.seqNo() > own.seqNo() && !own.conflictsWith(other))
+                .max(Comparator.comparingLong(Snapshot::seqNo))
+                .orElse(own)
+                .topology());
+    }
+
+    /** An empty relay may have stored a later topology than the one that a second relay reports. */
+    private boolean hasQuorum(List<String> relays) {
+        List<TopologyResponse> responses = relays.stream()
+                .flatMap(relay -> Stream.ofNullable(responsesByRelay.get(relay)))
+                .toList();
+        long nonEmptyCount =
+                responses.stream().filter(response -> response.knownSeqNo() > 0).count();
+        return responses.size() == relays.size() || 2 * nonEmptyCount > relays.size();
+    }
+
+    private void maybeSendRequest(Topology topology, String relay) {
+        if (responsesByRelay.containsKey(relay) || !pendingRelays.add(relay)) {
+            return;
+        }
+        var _ = TopologyGossip.requestTopology(context, topology.getNode(relay), 0)
+                .whenCompleteAsync(
+                        (response, _) -> {
+                            pendingRelays.remove(relay);
+                            if (response != null) {
+                                responsesByRelay.put(relay, response);
+                            }
+                        },
+                        context.loop());
+    }
+}
