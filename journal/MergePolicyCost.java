@@ -7,7 +7,8 @@ import org.apache.lucene.util.*;
 
 /** Runs a policy on one of six shards of the standard workload. Merges take no time. Three values select ShardMergePolicy. */
 public class MergePolicyCost implements MergePolicy.MergeContext {
-    static final int DOCUMENT_COUNT = Integer.getInteger("documents", 3_333_333), DOCUMENT_BYTES = 1_400, FLUSH_DOCUMENT_COUNT = 9_500;
+    static final int DOCUMENT_COUNT = Integer.getInteger("documents", 3_333_333), DOCUMENT_BYTES = Integer.getInteger("documentBytes", 1_400), FLUSH_DOCUMENT_COUNT = 9_500;
+    static final double SEARCHES_PER_WRITE = Double.parseDouble(System.getProperty("searchesPerWrite", "0"));
     static final boolean UPDATES_IN_PLACE = Boolean.getBoolean("updatesInPlace");
     static final long WRITE_COUNT = DOCUMENT_COUNT * (UPDATES_IN_PLACE ? 48L : 24L) / 5, UNMEASURED_WRITE_COUNT = WRITE_COUNT / 4;
 
@@ -71,6 +72,12 @@ public class MergePolicyCost implements MergePolicy.MergeContext {
             if (++buffer.liveCount < FLUSH_DOCUMENT_COUNT) continue;
             addSegment(buffer);
             buffer = new Segment();
+            if (write > 0 && SEARCHES_PER_WRITE > 0) {
+                var field = policy.getClass().getDeclaredField("searchCount");
+                field.setAccessible(true);
+                var searchCount = (java.util.concurrent.atomic.LongAdder) field.get(policy);
+                searchCount.add((long) (write * SEARCHES_PER_WRITE) - searchCount.sum());
+            }
             long count = runMerges(policy);
             if (write >= UNMEASURED_WRITE_COUNT) {
                 mergedCount += count;

@@ -27,6 +27,8 @@ final class DiskBudget {
     /** The share of the free space that merges may take. */
     private static final double MERGE_SHARE = 0.75;
 
+    private static final double SINGLE_MERGE_SHARE = 0.4;
+
     /** The share for generations that do not serve, which need most of the space for their own growth. */
     private static final double BACKGROUND_MERGE_SHARE = 0.4;
 
@@ -66,6 +68,11 @@ final class DiskBudget {
     /** Returns the size of a merge that can still start when half of the free space is gone. */
     long getMaxMergeBytes() {
         return Math.max(MIN_RESERVED_BYTES, (long) (freeBytes.getAsLong() * BACKGROUND_MERGE_SHARE / 2));
+    }
+
+    /** Returns the size of a serving generation's merge, beside which smaller ones can start until it ends. */
+    long getMaxServingMergeBytes() {
+        return Math.max(MIN_RESERVED_BYTES, (long) (freeBytes.getAsLong() * SINGLE_MERGE_SHARE));
     }
 
     /** Deleted documents may take no larger a share of a shard than is free of the disk. */

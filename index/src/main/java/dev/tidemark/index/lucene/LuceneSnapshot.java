@@ -83,6 +83,10 @@ public final class LuceneSnapshot implements Snapshot {
 
     /** Calls {@code factory} on first use. Racing threads may each call it, which is harmless. */
     public CachedShard getCachedShard(Supplier<CachedShard> factory) {
+        // Each search calls this once per shard.
+        if (writer != null) {
+            writer.recordSearch();
+        }
         CachedShard result = cachedShard;
         if (result == null) {
             result = factory.get();

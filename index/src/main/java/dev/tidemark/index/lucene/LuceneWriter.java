@@ -207,6 +207,10 @@ final class LuceneWriter implements ShardWriter {
         }
     }
 
+    void recordSearch() {
+        mergePolicy.recordSearch();
+    }
+
     Path getPath() {
         return path;
     }

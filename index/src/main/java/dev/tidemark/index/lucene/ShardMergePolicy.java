@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.lucene.index.FilterMergePolicy;
@@ -15,8 +18,9 @@ import org.apache.lucene.index.SegmentInfos;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges a segment with the smaller ones once the result would be several times as large, or once many of its documents are
- * deleted. That leaves few, large segments. Thread-safe. See journal/merge-policy.md.
+ * Merges a segment with the smaller ones once the result would be several times as large, once many of its documents are
+ * deleted, or once searches have lost as much CPU time to these segments as the merge takes. Thread-safe. See
+ * journal/merge-policy.md.
  */
 final class ShardMergePolicy extends FilterMergePolicy {
     private static final int GROWTH_FACTOR = 4;
@@ -28,7 +32,7 @@ final class ShardMergePolicy extends FilterMergePolicy {
     private static final int MAX_SEGMENT_DOC_COUNT = 8_000_000;
 
     /** A result displaces its own size from the page cache, so it is limited to this share of the memory. */
-    private static final double MAX_MEMORY_SHARE = 0.125;
+    private static final double MAX_MEMORY_SHARE = 0.25;
 
     private static final long MIN_SEGMENT_LIMIT_BYTES = 1L << 30;
 
@@ -37,7 +41,16 @@ final class ShardMergePolicy extends FilterMergePolicy {
 
     private static final int SMALL_MERGE_INPUT_COUNT = 8;
 
-    private record Candidate(SegmentCommitInfo segment, int liveCount, long liveBytes) {}
+    private static final double MERGE_FIXED_NANOS = 50e6;
+    private static final double MERGE_NANOS_PER_BYTE = 15;
+
+    /** A search's cost per segment is this times the cube root of its documents: 4 µs for 8,000, and 20 µs for a million. */
+    private static final double SEARCH_SEGMENT_NANOS = 200;
+
+    private static final double SEARCH_NANOS_PER_DELETED_DOCUMENT = 0.03;
+
+    /** {@code searchCount} is the number of searches since the policy first saw the segment. */
+    private record Candidate(SegmentCommitInfo segment, int liveCount, long liveBytes, long searchCount) {}
 
     private final DiskBudget diskBudget;
     private final long segmentLimitBytes;
@@ -46,6 +59,14 @@ final class ShardMergePolicy extends FilterMergePolicy {
 
     /** Random, because all replicas of an index receive deletions at one rate, and would merge at the same time. */
     private final double deletedPercent = ThreadLocalRandom.current().nextDouble(22, 28);
+
+    /** Random for the same reason. */
+    private final double mergeCostFactor = ThreadLocalRandom.current().nextDouble(0.8, 1.2);
+
+    private final LongAdder searchCount = new LongAdder();
+
+    /** The value of {@code searchCount} when each segment was first seen. Guarded by the writer's lock. */
+    private final Map<SegmentCommitInfo, Long> initialSearchCounts = new WeakHashMap<>();
 
     private volatile boolean backfilling;
 
@@ -71,6 +92,10 @@ final class ShardMergePolicy extends FilterMergePolicy {
         this.backfilling = backfilling;
     }
 
+    void recordSearch() {
+        searchCount.increment();
+    }
+
     static long sumSegmentBytes(SegmentInfos segments) throws IOException {
         long byteCount = 0;
         for (SegmentCommitInfo segment : segments) {
@@ -83,7 +108,7 @@ final class ShardMergePolicy extends FilterMergePolicy {
     @Override
     public @Nullable MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos segments, MergeContext context)
             throws IOException {
-        long spaceBytes = diskBudget.getMaxMergeBytes();
+        long spaceBytes = searchCount.sum() > 0 ? diskBudget.getMaxServingMergeBytes() : diskBudget.getMaxMergeBytes();
         double maxDeletedPercent = spaceBytes < segmentLimitBytes
                 ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent())
                 : deletedPercent;
@@ -95,6 +120,7 @@ final class ShardMergePolicy extends FilterMergePolicy {
             Candidate largest = candidates.removeLast();
             List<Candidate> inputs = selectInputs(largest, candidates, Math.min(segmentLimitBytes, spaceBytes));
             if (hasGrown(inputs, candidates)
+                    || exceedsMergeCost(inputs)
                     || largest.liveCount() < largest.segment().info.maxDoc() * (1 - maxDeletedPercent / 100)
                     || (!upgrading && needsUpgrade.test(largest.segment()))) {
                 candidates.subList(0, inputs.size() - 1).clear();
@@ -108,14 +134,16 @@ final class ShardMergePolicy extends FilterMergePolicy {
     }
 
     /** Returns the segments that are not merging, by ascending {@code liveBytes}. */
-    private static List<Candidate> listCandidates(SegmentInfos segments, long maxLiveBytes, MergeContext context)
+    private List<Candidate> listCandidates(SegmentInfos segments, long maxLiveBytes, MergeContext context)
             throws IOException {
         List<Candidate> candidates = new ArrayList<>();
+        long currentSearchCount = searchCount.sum();
         for (SegmentCommitInfo segment : segments) {
+            long initialSearchCount = initialSearchCounts.computeIfAbsent(segment, _ -> currentSearchCount);
             int liveCount = segment.info.maxDoc() - context.numDeletesToMerge(segment);
             long liveBytes = (long) ((double) segment.sizeInBytes() * liveCount / segment.info.maxDoc());
             if (liveBytes <= maxLiveBytes && !context.getMergingSegments().contains(segment)) {
-                candidates.add(new Candidate(segment, liveCount, liveBytes));
+                candidates.add(new Candidate(segment, liveCount, liveBytes, currentSearchCount - initialSearchCount));
             }
         }
         candidates.sort(Comparator.comparingLong(Candidate::liveBytes));
@@ -148,6 +176,18 @@ final class ShardMergePolicy extends FilterMergePolicy {
         return largestBytes + sumLiveBytes(smaller)
                         >= largestBytes * (backfilling ? BACKFILL_GROWTH_FACTOR : GROWTH_FACTOR)
                 && resultBytes >= largestBytes * LIMITED_GROWTH_FACTOR;
+    }
+
+    /** Returns whether past searches would have saved the cost of merging {@code inputs}, the largest of which is first. */
+    private boolean exceedsMergeCost(List<Candidate> inputs) {
+        double searchNanos = 0;
+        for (int i = 0; i < inputs.size(); i++) {
+            Candidate input = inputs.get(i);
+            double segmentNanos = i == 0 ? 0 : SEARCH_SEGMENT_NANOS * Math.cbrt(input.liveCount());
+            double meanDeletedCount = (input.segment().info.maxDoc() - input.liveCount()) / 2.0;
+            searchNanos += input.searchCount() * (segmentNanos + meanDeletedCount * SEARCH_NANOS_PER_DELETED_DOCUMENT);
+        }
+        return searchNanos > mergeCostFactor * (MERGE_FIXED_NANOS + MERGE_NANOS_PER_BYTE * sumLiveBytes(inputs));
     }
 
     private static long sumLiveBytes(List<Candidate> candidates) {

@@ -25,8 +25,9 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
     private int deletedPercent = 35;
     private int segmentCount = 20;
     private long bytesPerDocument = 1 << 20;
-    private long memoryBytes = 8L << 30;
+    private long memoryBytes = 4L << 30;
     private boolean needsUpgrade;
+    private int searchCount;
     private final Set<SegmentCommitInfo> mergingSegments = new HashSet<>();
 
     @Test
@@ -71,6 +72,19 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
     }
 
     @Test
+    void moreSearchesMergeLargerSegments() throws IOException {
+        deletedPercent = 0;
+        bytesPerDocument = 1000;
+        searchCount = 10_000;
+        assertThat(listMergedCounts(800_000, 20_000, 10_000)).isEmpty();
+        searchCount = 200_000;
+        assertThat(listMergedCounts(800_000, 20_000, 10_000)).containsExactly(30_000);
+        searchCount = 2_000_000;
+        assertThat(listMergedCounts(800_000, 20_000, 10_000)).containsExactly(830_000);
+        assertThat(listMergedCounts(830_000)).isEmpty();
+    }
+
+    @Test
     void mergesTinySegmentsByTheirNumber() throws IOException {
         deletedPercent = 0;
         bytesPerDocument = 1000;
@@ -85,7 +99,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
         memoryBytes = 256L << 30;
         assertThat(listMergedCounts(3_000_000, 3_000_000, 3_000_000, 3_000_000, 3_000_000))
                 .containsExactly(6_000_000);
-        memoryBytes = 32L << 30;
+        memoryBytes = 16L << 30;
         assertThat(listMergedCounts(3_000_000, 3_000_000, 3_000_000, 3_000_000, 3_000_000))
                 .isEmpty();
     }
@@ -122,6 +136,8 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
                 _ -> needsUpgrade);
 
         policy.setBackfilling(backfilling);
+        policy.findMerges(MergeTrigger.EXPLICIT, segments, this);
+        IntStream.range(0, searchCount).forEach(_ -> policy.recordSearch());
         MergePolicy.MergeSpecification specification = policy.findMerges(MergeTrigger.EXPLICIT, segments, this);
         return specification == null
                 ? List.of()
