@@ -39,6 +39,14 @@ public interface Endpoint {
      */
     boolean isResponsive(String node);
 
+    /**
+     * As {@link #isResponsive}, for a caller that asks about hundreds of nodes. Unless that method is called too, the node gets a tenth of
+     * the heartbeats, so a pause or a partition is detected ten times later. A closed connection is detected at once.
+     */
+    default boolean isReachable(String node) {
+        return isResponsive(node);
+    }
+
     /** Extends {@link #isBlocked} to the one thread of {@code loop}, which must be idle, until that thread ends. */
     default void watchLoop(Executor loop) {}
 

@@ -22,28 +22,34 @@ public final class RegionStatusPoller {
 
     private static final int MAX_INTERVAL_COUNT = 5;
 
+    /** A status lists every replica, so the index nodes of a region together poll at most 200 times a second. */
+    private static final int NODES_PER_INTERVAL = 20;
+
+    /** Leaves time to poll another relay before the status reaches {@link #MAX_AGE}. */
+    private static final int MAX_GATEWAY_INTERVAL_COUNT = 4;
+
     /** @param nanoTime when the status was requested */
     record PolledStatus(long nanoTime, RegionStatus status) {}
 
     private final RoleContext context;
     private final Consumer<PolledStatus> listener;
-    private final int nodesPerInterval;
+    private final int maxIntervalCount;
     private volatile @Nullable PolledStatus latest;
     private int relayIndex;
     private int skippedPollCount;
     private int extraPollCount;
 
-    /** After a successful poll, it waits one interval per {@code nodesPerInterval} index nodes in the status. */
-    RegionStatusPoller(RoleContext context, int nodesPerInterval, Consumer<PolledStatus> listener) {
+    /** After a successful poll, it waits up to {@code maxIntervalCount} intervals, according to the size of the status. */
+    RegionStatusPoller(RoleContext context, int maxIntervalCount, Consumer<PolledStatus> listener) {
         this.context = context;
-        this.nodesPerInterval = nodesPerInterval;
+        this.maxIntervalCount = maxIntervalCount;
         this.listener = listener;
         relayIndex = context.node().name().hashCode();
     }
 
     /** Starts polling; {@code listener} runs on the loop. */
     public static RegionStatusPoller start(RoleContext context, Consumer<RegionStatus> listener) {
-        return new RegionStatusPoller(context, Integer.MAX_VALUE, polled -> listener.accept(polled.status()))
+        return new RegionStatusPoller(context, MAX_GATEWAY_INTERVAL_COUNT, polled -> listener.accept(polled.status()))
                 .startPolling();
     }
 
@@ -64,13 +70,13 @@ public final class RegionStatusPoller {
         int replicaCount =
                 status.replicas().values().stream().mapToInt(List::size).sum();
         return Math.max(
-                Math.ceilDiv(status.replicas().size(), nodesPerInterval),
-                Math.min(MAX_INTERVAL_COUNT, replicaCount / REPLICAS_PER_NODE / nodesPerInterval));
+                Math.ceilDiv(status.replicas().size(), NODES_PER_INTERVAL),
+                Math.min(MAX_INTERVAL_COUNT, replicaCount / REPLICAS_PER_NODE / NODES_PER_INTERVAL));
     }
 
     private void pollRelay() {
         PolledStatus last = latest;
-        if (last != null && ++skippedPollCount < computeIntervalCount(last.status())) {
+        if (last != null && ++skippedPollCount < Math.min(maxIntervalCount, computeIntervalCount(last.status()))) {
             return;
         }
         List<String> relays =

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class RelayRegionLink implements RegionLink {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
-    /** A status lists every replica, so the index nodes of a region together poll at most 200 times a second. */
-    private static final int NODES_PER_POLL_INTERVAL = 20;
-
     /** A report lists every replica, so one for each replica's tick would cost the square of their count. */
     private static final Duration REPORT_GAP_PER_REPLICA = Duration.ofNanos(200_000);
 
@@ -95,7 +92,7 @@ public final class RelayRegionLink implements RegionLink {
             Consumer<View> listener) {
         RelayRegionLink link = new RelayRegionLink(context, disk, diskExecutor, isReceiving, listener);
         context.loop().schedulePeriodically(LivenessTimeouts.POLL_INTERVAL, link::sendReport);
-        new RegionStatusPoller(context, NODES_PER_POLL_INTERVAL, status -> {
+        new RegionStatusPoller(context, Integer.MAX_VALUE, status -> {
                     link.regionStatus = status;
                     link.deliverView();
                 })

@@ -23,7 +23,7 @@ final class IndexNodeReachability {
         Map<String, Long> sinceNanos = new HashMap<>();
         for (String node : status.replicas().keySet()) {
             // A removed node reports until it is stopped.
-            if (context.isInRegion(node) && !context.endpoint().isResponsive(node)) {
+            if (context.isInRegion(node) && !context.endpoint().isReachable(node)) {
                 sinceNanos.put(
                         node,
                         unresponsiveSinceNanos.getOrDefault(node, context.loop().getNanoTime()));

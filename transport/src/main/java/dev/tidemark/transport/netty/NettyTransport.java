@@ -35,6 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -351,11 +352,20 @@ public final class NettyTransport implements AutoCloseable {
 
         @Override
         public boolean isResponsive(String node) {
+            return testPeer(node, Peer::isResponsive);
+        }
+
+        @Override
+        public boolean isReachable(String node) {
+            return testPeer(node, Peer::isReachable);
+        }
+
+        private boolean testPeer(String node, Predicate<Peer> condition) {
             if (node.equals(localNode)) {
                 return true;
             }
             Peer peer = connections.findPeer(node);
-            return peer != null && peer.isResponsive() && !isBlocked();
+            return peer != null && condition.test(peer) && !isBlocked();
         }
 
         @Override

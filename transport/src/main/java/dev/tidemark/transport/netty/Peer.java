@@ -19,12 +19,25 @@ final class Peer {
      */
     private static final long[] REQUEST_SIZE_LIMITS = {32 << 10, 320 << 10};
 
+    private static final long FREQUENT_HEARTBEAT_EXPIRY_NANOS =
+            Duration.ofSeconds(3).toNanos();
+    private static final int SPARSE_TIMEOUT_FACTOR = 10;
+
+    private enum HeartbeatRate {
+        NONE,
+        SPARSE,
+        FREQUENT
+    }
+
     private final Map<Lane, List<Dialer>> dialersByLane = new EnumMap<>(Lane.class);
     private final Dialer controlDialer;
     private final Duration heartbeatTimeout;
     private final AtomicInteger nextStripe = new AtomicInteger();
-    private volatile boolean monitored;
+    private volatile HeartbeatRate heartbeatRate = HeartbeatRate.NONE;
     private volatile long monitoringStartNanos;
+
+    /** About when {@link #isResponsive} was last called. */
+    private volatile long lastQueryNanos = System.nanoTime() - FREQUENT_HEARTBEAT_EXPIRY_NANOS;
 
     Peer(boolean remote, int stripeCount, Duration heartbeatTimeout, Function<Lane, Dialer> dialerFactory) {
         this.heartbeatTimeout = heartbeatTimeout;
@@ -105,21 +118,45 @@ final class Peer {
         dialersByLane.values().forEach(dialers -> dialers.forEach(Dialer::redialNow));
     }
 
-    /** A peer counts as responsive during the first attempt to connect, so that the first request is not refused. */
     boolean isResponsive() {
-        if (!monitored) {
-            startMonitoring();
+        long nowNanos = System.nanoTime();
+        // Most calls only read the field, which many threads share.
+        if (nowNanos - lastQueryNanos > FREQUENT_HEARTBEAT_EXPIRY_NANOS / 10) {
+            lastQueryNanos = nowNanos;
         }
+        return monitorAtRate(HeartbeatRate.FREQUENT);
+    }
+
+    boolean isReachable() {
+        return monitorAtRate(
+                System.nanoTime() - lastQueryNanos < FREQUENT_HEARTBEAT_EXPIRY_NANOS
+                        ? HeartbeatRate.FREQUENT
+                        : HeartbeatRate.SPARSE);
+    }
+
+    /** A new rate restarts the timeout, so a peer that does not answer keeps its rate. */
+    private boolean monitorAtRate(HeartbeatRate rate) {
+        if (heartbeatRate != rate && (heartbeatRate == HeartbeatRate.NONE || isAnswering())) {
+            setHeartbeatRate(rate);
+        }
+        return isAnswering();
+    }
+
+    /** A peer counts as answering during the first attempt to connect, so that the first request is not refused. */
+    private boolean isAnswering() {
         return controlDialer.isOutcomePending()
                 ? System.nanoTime() - monitoringStartNanos < 3 * heartbeatTimeout.toNanos()
                 : controlDialer.isResponsive();
     }
 
-    private synchronized void startMonitoring() {
-        if (!monitored) {
+    private synchronized void setHeartbeatRate(HeartbeatRate rate) {
+        if (heartbeatRate == HeartbeatRate.NONE) {
             monitoringStartNanos = System.nanoTime();
-            controlDialer.startMonitoring(heartbeatTimeout);
-            monitored = true;
+        }
+        if (heartbeatRate != rate) {
+            controlDialer.startMonitoring(
+                    heartbeatTimeout.multipliedBy(rate == HeartbeatRate.SPARSE ? SPARSE_TIMEOUT_FACTOR : 1));
+            heartbeatRate = rate;
         }
     }
 

@@ -118,6 +118,31 @@ class NettyTransportTest {
     }
 
     @Test
+    void sendsFrequentHeartbeatsOnlyToANodeWhoseResponsivenessIsQueried() {
+        Endpoint client = startNode("a");
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        List<String> nodes = List.of("b", "c");
+        for (String node : nodes) {
+            startEchoNode(node).onMessage(NumberedMessage.class, Runnable::run, (_, _) -> release.join());
+            client.call(getAddress(node), Lane.CONTROL, new EchoRequest(new byte[1]), TIMEOUT)
+                    .join();
+            assertThat(client.isReachable(node)).isTrue();
+        }
+
+        try {
+            nodes.forEach(node -> client.send(getAddress(node), Lane.CONTROL, new NumberedMessage(1)));
+            await().atMost(TIMEOUT).until(() -> !client.isResponsive("b"));
+            assertThat(client.isReachable("b")).isFalse();
+            assertThat(client.isReachable("c")).isTrue();
+            await().atMost(TIMEOUT).until(() -> !client.isReachable("c"));
+            assertThat(client.isResponsive("c")).isFalse();
+        } finally {
+            release.complete(null);
+        }
+        await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(client::isReachable));
+    }
+
+    @Test
     void carriesTheLargestClientRequestAndRefusesLargerFrames() {
         Endpoint client = startNode("a");
         startEchoNode("b");
