@@ -127,6 +127,20 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         connection = new RawConnection(gateway.getPort());
     }
 
+    @Test
+    void isReadyOnceItReachesAnIndexNodeEvenIfTheRegionIsStale() throws IOException {
+        connection.sendText(RawConnection.formatHead("GET /_ready", 0));
+        assertThat(connection.readResponse().status()).isEqualTo(503);
+
+        replicas = Map.of("a", List.of());
+        lagMs = 600_000;
+        // The gateway closes a connection after a request without a key.
+        connection.close();
+        connection = new RawConnection(gateway.getPort());
+        connection.sendText(RawConnection.formatHead("GET /_ready", 0));
+        assertThat(connection.readResponse().status()).isEqualTo(200);
+    }
+
     @AfterEach
     void stopGateway() throws IOException {
         connection.close();

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -51,6 +52,9 @@ final class AccessControl {
 
     /** Returns the role of the request, or throws the API's 401 or 403. */
     Access authenticateRequest(HttpRequest request) {
+        if (isPublic(request)) {
+            return Access.READ;
+        }
         HttpHeaders headers = request.headers();
         String host = headers.get(HttpHeaderNames.HOST, "localhost");
         if (isCrossOrigin(request, host)) {
@@ -82,6 +86,14 @@ final class AccessControl {
         Access role = authenticateRequest(request);
         checkRole(role, route);
         return role;
+    }
+
+    /** Returns whether {@code request} needs no key. The whole target is compared, so no other route can match it. */
+    static boolean isPublic(HttpRequest request) {
+        return request.uri().equals(Route.READINESS_PATH)
+                && (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD))
+                && HttpUtil.getContentLength(request, 0L) == 0
+                && !HttpUtil.isTransferEncodingChunked(request);
     }
 
     static void checkRole(Access role, Route route) {

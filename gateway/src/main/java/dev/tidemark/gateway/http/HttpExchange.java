@@ -92,7 +92,7 @@ final class HttpExchange {
 
     private void admitRequest() {
         Access role = environment.accessControl().authenticateRequest(head);
-        authenticated = true;
+        authenticated = !AccessControl.isPublic(head);
         RequestTarget target = RequestTarget.parse(head.uri());
         format = ResponseFormat.parse(head, target.parameters());
         Route route = environment.routes().findRoute(head.method().name(), target);

@@ -22,6 +22,9 @@ public record Route(
         Set<String> parameters,
         Handler handler) {
 
+    /** The only path that needs no API key. */
+    public static final String READINESS_PATH = "/_ready";
+
     /** The parameters that every route accepts. */
     public static final Set<String> COMMON_PARAMETERS = Set.of("pretty", "human", "error_trace", "filter_path");
 

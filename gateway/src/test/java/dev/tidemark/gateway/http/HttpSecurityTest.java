@@ -25,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -247,6 +248,14 @@ class HttpSecurityTest {
                 .isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @CsvSource({"GET /_ready, 200", "POST /_ready, 401", "GET /_ready?filter_path=a, 401", "GET /_ready/../_read, 401"})
+    void needsNoKeyOnlyForTheReadinessProbe(String requestLine, int expectedStatus) throws IOException {
+        startSecureServer();
+
+        assertThat(execute(requestLine).status()).isEqualTo(expectedStatus);
+    }
+
     /** The key of each role is {@code ROLE-key}. */
     private void startSecureServer() throws IOException {
         SecurityDirectory files = new SecurityDirectory(directory);
@@ -273,7 +282,8 @@ class HttpSecurityTest {
         List<Route> routes = Arrays.stream(Access.values())
                 .map(level -> Route.of("GET|POST /_" + level, level, Set.of(), handler)
                         .withBody())
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        routes.add(Route.of("GET " + Route.READINESS_PATH, Access.READ, Set.of(), handler));
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = new HttpServer(
                 "gateway",
