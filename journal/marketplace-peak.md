@@ -23,3 +23,9 @@ in 3 shards of 8.8 GB, with `--increment-rate`, so a fifth of the searches use `
 - **The shard had 21 segments,** while applying, flushing and merging took only 0.4 to 0.6 cores. More merging is affordable.
 - **Reading rows at random took 16% of the search threads,** two thirds of it to filter the candidates of a text query. Opening matchers took 12%, and live frequencies 10%.
 - **Increments did not stall with a disk per node.** The leader was near saturation at 6.0 cores, of which its workers took 3.1, and the tail of the lag precedes the acknowledgement.
+
+## Question 2: does a region of 96 index cores hold its peak, through a rebuild and faults?
+
+Four copies, their routing, and the tails of lag and latency with a disk per node do not fit on 32 cores. The cluster has home and one region, 250 ms and 200 Mbit/s apart.
+Home has 3 log nodes, 3 nodes with the other roles and one copy, and a generator. The region has 12 index nodes, 3 relays of 4 cores, 5 gateways and 4 generators. All others have 8 cores; 236 in all.
+Gateways and generators are oversized, because the tunnels carry about 3 GB/s of hits on their cores.

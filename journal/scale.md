@@ -128,3 +128,13 @@ So 200 nodes form a cluster, but their lag needs separate machines. The control 
 Growing one region from 3 to 15 processes and from 2 to 10 copies took 86 s, with 200,000 listings and 1,000 writes/s. Of the 48 copies, 21 came from
 new nodes, and `verify` was clean. The cores were saturated, lag reached 14 s and some searches got 503, so **lag during
 growth has not been measured.** Two runs at 300 writes/s, to 9 processes, saturated them too.
+
+## Heartbeats and polls of gateways
+
+2027-01-09. A gateway pinged every index node every 30 ms, only to learn early of a pause. It now pings every 300 ms, and at the old rate for 3 s after a call to that node has taken 50 ms.
+The router already avoids a node with stalled calls, and hedges them, so only the final failure of such a call comes later, by about 80 ms. A gateway polls the status every 100 ms per 20 index nodes, and at least every 400 ms.
+By arithmetic, 20 gateways and 180 index nodes then exchange 12,000 pings a second instead of 120,000. The simulation has no heartbeats, so only `NettyTransportTest` covers the two rates.
+
+Idle CPU by role, in cores, with [idle-cpu.py](idle-cpu.py) on 11 processes of one region, one run of 15 s with only the C1 compiler, before this change:
+gateway 0.08, index node 0.08, relay 0.20 to 0.22, follower 0.27, leader 0.41. Half of an index node's is the control lane, on which it sends seven requests every 100 ms.
+Those set the failover times, and were left. The target of 0.05 is missed.

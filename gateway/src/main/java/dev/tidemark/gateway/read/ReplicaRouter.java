@@ -45,7 +45,7 @@ final class ReplicaRouter {
                 if (replica.getNewestHeldSeqNo() >= status.point().seqNo()) {
                     replicas.computeIfAbsent(replica.shard(), _ -> new ArrayList<>())
                             .add(getLoad(node));
-                    if (context.endpoint().isResponsive(node)) {
+                    if (context.endpoint().isReachable(node)) {
                         getLoad(node).recordAvailability(nowNanos);
                     }
                 }
@@ -95,7 +95,7 @@ final class ReplicaRouter {
         }
         List<Holder> holders = new ArrayList<>(indexesByNode.size());
         indexesByNode.forEach((node, shardIndexes) -> {
-            if (!excludedNodes.contains(node) && isResponsive(node)) {
+            if (!excludedNodes.contains(node) && isReachable(node)) {
                 boolean local = node.getName().equals(context.node().name());
                 holders.add(new Holder(node, node.computeCost(nowNanos, local), shardIndexes));
             }
@@ -126,7 +126,7 @@ final class ReplicaRouter {
             ScatterSession session, ShardId shard, int shardIndex, List<NodeLoad> excludedNodes) {
         BitSet shardIndexes = new BitSet();
         shardIndexes.set(shardIndex);
-        return streamResponsiveReplicas(session, shard)
+        return streamReachableReplicas(session, shard)
                 .filter(node -> !excludedNodes.contains(node))
                 .findFirst()
                 .map(node -> new Holder(node, 0, shardIndexes))
@@ -135,9 +135,9 @@ final class ReplicaRouter {
 
     /** Returns whether {@code node} is unresponsive, and other nodes could answer {@code shards} at some read point. */
     boolean canAvoidUnresponsiveNode(ScatterSession session, NodeLoad node, List<ShardId> shards) {
-        return !isResponsive(node)
+        return !context.endpoint().isResponsive(node.getName())
                 && shards.stream()
-                        .allMatch(shard -> streamResponsiveReplicas(session, shard)
+                        .allMatch(shard -> streamReachableReplicas(session, shard)
                                 .findAny()
                                 .isPresent());
     }
@@ -154,7 +154,7 @@ final class ReplicaRouter {
             for (ShardId shard : assignment.shards()) {
                 for (NodeLoad node : currentReplicas.getOrDefault(shard, List.of())) {
                     if (node.needsProbe(nowNanos, chosenSlowdown)
-                            && isResponsive(node)
+                            && isReachable(node)
                             && !session.point().isLagging(node.getName(), shard)) {
                         shardsByNode
                                 .computeIfAbsent(node, _ -> new ArrayList<>())
@@ -172,11 +172,11 @@ final class ReplicaRouter {
         return assignments;
     }
 
-    private boolean isResponsive(NodeLoad node) {
-        return context.endpoint().isResponsive(node.getName());
+    private boolean isReachable(NodeLoad node) {
+        return context.endpoint().isReachable(node.getName());
     }
 
-    private Stream<NodeLoad> streamResponsiveReplicas(ScatterSession session, ShardId shard) {
+    private Stream<NodeLoad> streamReachableReplicas(ScatterSession session, ShardId shard) {
         Stream<NodeLoad> placedNodes = session
                 .catalog()
                 .findIndex(shard.indexId())
@@ -186,6 +186,6 @@ final class ReplicaRouter {
                         generation.listReplicaNodes(context.node().region(), shard.shardNumber()).stream())
                 .map(this::getLoad);
         return Stream.concat(currentReplicas.getOrDefault(shard, List.of()).stream(), placedNodes)
-                .filter(this::isResponsive);
+                .filter(this::isReachable);
     }
 }
