@@ -18,15 +18,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Admits records at the lowest rate that any reporting region can take, but at least at {@code write.min_rate}. A
- * record costs one write per KiB, weighted by its analysis, and at least one. Low-priority records also have a {@link
+ * put costs one write per KiB, weighted by its analysis, and at least one. Low-priority records also have a {@link
  * LowPriorityLimit}. Confined to the sequencer's event loop.
  */
 public final class FlowControl {
+    /** In writes. It is about the ratio of the two on a shard's apply thread. */
+    public static final double ATTRIBUTE_UPDATE_COST = 0.25;
+
     private static final Logger LOG = LoggerFactory.getLogger(FlowControl.class);
     private static final double NANOS_PER_SECOND = 1e9;
     private static final int BYTES_PER_WRITE = 1024;
     private static final double BURST_SECONDS = 0.1;
     private static final double AVERAGING_SECONDS = 2;
+    private static final double LIMIT_GROWTH_RATIO = 1.5;
 
     /** The write rate before a term is also measured this much earlier, because nothing commits during an election. */
     private static final Duration ELECTION_DURATION = Duration.ofSeconds(3);
@@ -58,6 +62,10 @@ public final class FlowControl {
 
     private double availableCost;
     private double refillTime;
+
+    /** Omits a new leader's limit for the regions that have not reported, which ends before a waiting request's timeout. */
+    private double reportedRateLimit = Double.POSITIVE_INFINITY;
+
     private double averageRateLimit = Double.POSITIVE_INFINITY;
     private volatile double rateLimit = Double.POSITIVE_INFINITY;
 
@@ -174,7 +182,16 @@ public final class FlowControl {
 
     /** Returns the rate at which a queue can be expected to drain. One report can lower the limit far below that. */
     public double getExpectedRate() {
-        return Math.max(rateLimit, averageRateLimit);
+        return Math.max(reportedRateLimit, averageRateLimit);
+    }
+
+    /** As {@link #getExpectedRate}, over the next seconds. While no region has a queue, the limit rises with the write rate. */
+    public double getAttainableRate() {
+        double time = getTime();
+        return getExpectedRate()
+                * (regionLimits.values().stream().allMatch(limit -> limit.hasSpareCapacity(time))
+                        ? LIMIT_GROWTH_RATIO
+                        : 1);
     }
 
     /** Returns zero if a record may be admitted now, and otherwise the delay after which to ask again. */
@@ -237,9 +254,7 @@ public final class FlowControl {
 
     private void refillBudget() {
         double time = getTime();
-        double limit = unreportedRegions.isEmpty()
-                ? Double.POSITIVE_INFINITY
-                : RegionRateLimit.computeSilenceLimit(time, reportTimeout, initialRate);
+        double limit = Double.POSITIVE_INFINITY;
         for (Map.Entry<String, RegionRateLimit> entry : regionLimits.entrySet()) {
             limit = Math.min(limit, entry.getValue().getLimit(time));
             RegionRateLimit pointLimit = pointLimits.get(entry.getKey());
@@ -258,13 +273,20 @@ public final class FlowControl {
             }
         }
 
-        double rate = Math.max(limit, minimumRate);
+        reportedRateLimit = Math.max(limit, minimumRate);
+        double rate = unreportedRegions.isEmpty()
+                ? reportedRateLimit
+                : Math.clamp(
+                        RegionRateLimit.computeSilenceLimit(time, reportTimeout, initialRate),
+                        minimumRate,
+                        reportedRateLimit);
         availableCost = Double.isInfinite(rate)
                 ? minimumRate * BURST_SECONDS
                 : Math.min(rate * BURST_SECONDS, availableCost + rate * (time - refillTime));
-        averageRateLimit = Double.isInfinite(rate) || Double.isInfinite(averageRateLimit)
-                ? rate
-                : averageRateLimit + (rate - averageRateLimit) * Math.min(1, (time - refillTime) / AVERAGING_SECONDS);
+        averageRateLimit = Double.isInfinite(reportedRateLimit) || Double.isInfinite(averageRateLimit)
+                ? reportedRateLimit
+                : averageRateLimit
+                        + (reportedRateLimit - averageRateLimit) * Math.min(1, (time - refillTime) / AVERAGING_SECONDS);
         refillTime = time;
         rateLimit = rate;
         lowPriorityLimit.updateRate(

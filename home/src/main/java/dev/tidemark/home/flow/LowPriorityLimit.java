@@ -1,8 +1,7 @@
 package dev.tidemark.home.flow;
 
 /**
- * The rate of low-priority writes. It is what normal writes leave of the slowest region's capacity, and less while searches queue.
- * Rates are in
+ * The rate of low-priority writes. It holds the longest queue of records at its target, and is lower while searches queue. Rates are in
  * write cost per second, and times in seconds. See journal/admission-classes.md. Not thread-safe, except for {@link #getRate}.
  */
 public final class LowPriorityLimit {
@@ -12,21 +11,31 @@ public final class LowPriorityLimit {
     /** The part of the overall limit that they may fill, so that a normal write finds budget. */
     private static final double MAX_OVERALL_RATIO = 0.9;
 
-    /** A queue of records that is this much over its target leaves them only the minimum. */
-    private static final double MAX_EXCESS_DELAY_SECONDS = 0.4;
+    /** The rate would bring a queue of records to its target in this time. It is about twice the delay of the feedback. */
+    private static final double CORRECTION_SECONDS = 1;
 
-    /** The part of its measured capacity that a region gets after its queue has drained. */
-    private static final double UTILIZATION = 0.88;
+    /** The part of the measured drain rate that the capacity approaches. The rest lets the queue drain, which renews the base delay. */
+    private static final double UTILIZATION = 0.95;
 
-    /** Relative changes per second. The capacity grows at the maximum until it is first measured. */
-    private static final double DECAY_RATE = 0.6;
+    /** The time in which the capacity follows the drain rate. */
+    private static final double TRACKING_SECONDS = 0.5;
 
-    private static final double MAX_GROWTH_RATE = 0.7;
-    private static final double MIN_CAPACITY_GROWTH_RATE = 0.012;
+    /** A shorter queue, as from a flush or a garbage collection, drains at the write rate, which says nothing about the capacity. */
+    private static final double MIN_MEASUREMENT_SECONDS = 0.7;
+
+    /** A longer queue may be a stall too, so the capacity returns at the maximum growth rate to this part of the earlier drain rate. */
+    private static final double RECOVERY_RATIO = 0.85;
+
+    /** Relative changes per second. */
+    private static final double SEARCH_DECAY_RATE = 0.6;
+
     private static final double SEARCH_RECOVERY_RATE = 0.2;
+    private static final double MIN_GROWTH_RATE = 0.03;
+    private static final double MAX_GROWTH_RATE = 0.7;
+    private static final double UNUSED_DECAY_RATE = 0.025;
 
-    /** Growth rises with the cube of the time since the last queue, in this unit. Its overshoot becomes the next queue. */
-    private static final double PROBE_SECONDS = 40;
+    /** Growth rises with the square of the time since the last queue, in this unit. Its overshoot becomes the next queue. */
+    private static final double PROBE_SECONDS = 8;
 
     /** After this time without a normal write or a delayed search, only the overall limit applies, so that a load alone loses no speed. */
     private static final double CONTENTION_TIMEOUT_SECONDS = 15;
@@ -35,7 +44,7 @@ public final class LowPriorityLimit {
     private static final double MAX_RATE = 1e7;
 
     private static final double AVERAGING_SECONDS = 0.5;
-    private static final double MIN_MEASUREMENT_SECONDS = 0.7;
+
     private static final double BURST_SECONDS = 0.03;
 
     /** The estimate decays while it is above this multiple of the rate in use. */
@@ -45,9 +54,6 @@ public final class LowPriorityLimit {
 
     /** The rate of both priorities that the regions are expected to apply without a queue. */
     private double capacity;
-
-    /** The highest drain rate since the current queue formed. A short stall therefore does not lower the capacity. */
-    private double peakDrainRate;
 
     /** The part of the spare capacity that searches leave. */
     private double searchRatio = 1;
@@ -59,7 +65,10 @@ public final class LowPriorityLimit {
     private double recentLowCost;
     private double recentNormalCost;
     private double updateTime;
-    private double congestionSeconds;
+    private double queueStartTime;
+    private double drainRateBeforeQueue;
+    private double recoveryCapacity;
+
     private double contentionTime = Double.NEGATIVE_INFINITY;
     private double congestionTime = Double.NEGATIVE_INFINITY;
 
@@ -98,11 +107,11 @@ public final class LowPriorityLimit {
 
         double spareRate = Math.max(floorRate, capacity - normalRate);
         searchRatio = Math.clamp(
-                searchRatio * Math.exp((searchesDelayed ? -DECAY_RATE : SEARCH_RECOVERY_RATE) * elapsed),
+                searchRatio * Math.exp((searchesDelayed ? -SEARCH_DECAY_RATE : SEARCH_RECOVERY_RATE) * elapsed),
                 floorRate / spareRate,
                 1);
         expectedRate = spareRate * searchRatio;
-        double drainingRate = expectedRate * (1 - queue.excessSeconds() / MAX_EXCESS_DELAY_SECONDS);
+        double drainingRate = expectedRate - searchRatio * capacity * queue.excessSeconds() / CORRECTION_SECONDS;
         double nextRate = Math.max(floorRate, Math.min(drainingRate, MAX_OVERALL_RATIO * overallLimit - normalRate));
         contentionTime = searchesDelayed ? time : contentionTime;
         if (time - contentionTime > CONTENTION_TIMEOUT_SECONDS) {
@@ -117,26 +126,22 @@ public final class LowPriorityLimit {
     private void updateCapacity(double elapsed, RegionQueues.RecordQueue queue) {
         double usableRate =
                 MAX_UNUSED_RATIO * Math.max(minimumRate, (recentLowCost + recentNormalCost) / AVERAGING_SECONDS);
-        double maxCapacity = Math.max(usableRate, capacity * Math.exp(-elapsed / PROBE_SECONDS));
-        if (queue.excessSeconds() > 0) {
-            congestionSeconds += elapsed;
-            // A brief first queue, as from the first bulks of a job, has drained before its rate is measured.
-            if (congestionSeconds < MIN_MEASUREMENT_SECONDS) {
-                return;
-            }
+        double maxCapacity = Math.max(usableRate, capacity * Math.exp(-UNUSED_DECAY_RATE * elapsed));
+        if (queue.excessSeconds() <= 0) {
+            queueStartTime = updateTime;
+            drainRateBeforeQueue = queue.drainRate();
+            capacity = Math.max(capacity, Math.min(queue.drainRate(), recentNormalCost / AVERAGING_SECONDS));
+        } else if (updateTime - queueStartTime >= MIN_MEASUREMENT_SECONDS) {
+            recoveryCapacity = RECOVERY_RATIO * drainRateBeforeQueue;
             congestionTime = updateTime;
             // A region also passes positions without any work, as at a jump.
-            peakDrainRate = Math.max(peakDrainRate, Math.min(queue.drainRate(), maxCapacity));
-            capacity += (UTILIZATION * Math.max(minimumRate, peakDrainRate) - capacity)
-                    * Math.min(1, elapsed / AVERAGING_SECONDS);
+            double drainRate = Math.clamp(queue.drainRate(), minimumRate, maxCapacity);
+            capacity += (UTILIZATION * drainRate - capacity) * Math.min(1, elapsed / TRACKING_SECONDS);
             return;
         }
-        peakDrainRate = 0;
-        double growthRate = searchRatio < 1
-                ? MIN_CAPACITY_GROWTH_RATE
-                : Math.min(
-                        MAX_GROWTH_RATE,
-                        MIN_CAPACITY_GROWTH_RATE + Math.pow((updateTime - congestionTime) / PROBE_SECONDS, 3));
+        double probeRate = searchRatio < 1 ? 0 : Math.pow((updateTime - congestionTime) / PROBE_SECONDS, 2);
+        double growthRate =
+                capacity < recoveryCapacity ? MAX_GROWTH_RATE : Math.min(MAX_GROWTH_RATE, MIN_GROWTH_RATE + probeRate);
         capacity = Math.min(maxCapacity, capacity * Math.exp(growthRate * elapsed));
     }
 
@@ -157,6 +162,10 @@ public final class LowPriorityLimit {
 
     void recordNormalCost(double cost) {
         recentNormalCost += cost;
+    }
+
+    /** Records a request whose lag the low-priority writes must not raise. */
+    public void recordContention() {
         contentionTime = updateTime;
     }
 }

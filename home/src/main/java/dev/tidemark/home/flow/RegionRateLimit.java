@@ -112,6 +112,10 @@ final class RegionRateLimit {
         return history.computeRate(latest.time() - windowSeconds, latest.time());
     }
 
+    boolean hasSpareCapacity(double time) {
+        return getState(time) == State.CURRENT && latest.backlogAgeSeconds() <= QUEUED_AGE_SECONDS + tickInterval;
+    }
+
     double getBacklogAgeSeconds() {
         return latest.backlogAgeSeconds();
     }
@@ -166,7 +170,10 @@ final class RegionRateLimit {
         }
         DrainHistory.Interval sample = history.getLastInterval(SAMPLE_SECONDS);
         boolean stalled = latest.time() - sample.endTime() > 2 * Math.max(SAMPLE_SECONDS, sample.getSeconds());
-        boolean seemsImpaired = stalled || isBelowMinimumRate(sample.getRate());
+        // The last sample may have begun at a higher speed, so the step in progress counts once it takes longer.
+        double stepRate =
+                Math.min(sample.getRate(), sample.cost() / Math.max(SAMPLE_SECONDS, latest.time() - sample.endTime()));
+        boolean seemsImpaired = stalled || isBelowMinimumRate(state == State.SATURATED ? stepRate : sample.getRate());
         if (state == State.CURRENT) {
             return seemsImpaired ? State.IMPAIRED : State.SATURATED;
         }

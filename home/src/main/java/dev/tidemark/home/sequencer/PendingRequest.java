@@ -35,6 +35,7 @@ final class PendingRequest {
     private final boolean tickRequested;
     private final boolean coalesced;
     private final WritePriority priority;
+    private final FlowHistory flow;
     private final WriteDelivery delivery;
     private final @Nullable IndexCondition indexCondition;
     private final long arrivalNanos;
@@ -52,7 +53,12 @@ final class PendingRequest {
 
     /** Starts after the first operations, whose {@code committedResults} come from an earlier attempt. */
     PendingRequest(
-            WriteRequest request, WriteDelivery delivery, List<WriteResult> committedResults, long arrivalNanos) {
+            WriteRequest request,
+            WriteDelivery delivery,
+            List<WriteResult> committedResults,
+            FlowHistory flow,
+            long arrivalNanos) {
+        this.flow = flow;
         this.delivery = delivery;
         operations = request.operations();
         tickRequested = request.tickRequested();
@@ -77,6 +83,10 @@ final class PendingRequest {
 
     WritePriority getPriority() {
         return priority;
+    }
+
+    FlowHistory getFlow() {
+        return flow;
     }
 
     boolean isCoalesced() {
@@ -112,6 +122,11 @@ final class PendingRequest {
 
     int getUntakenCount() {
         return operations.size() - takenCount;
+    }
+
+    /** Returns how long the request has waited for its first quantum, or 0 if it has had one. */
+    long getInitialWaitNanos(long nanoTime) {
+        return takenCount == 0 && withdrawalCount == 0 ? nanoTime - arrivalNanos : 0;
     }
 
     Item takeItem() {

@@ -390,7 +390,7 @@ public final class Proposer {
         List<WriteReceipt> receipts = proposal.receiptsByRequest.values().stream()
                 .map(WriteReceipt.Builder::buildReceipt)
                 .toList();
-        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch, Map.of(), receipts).encodeEntry();
+        return new LogEntry(term.epochId(), (int) Math.ceil(proposal.cost), batch, Map.of(), receipts).encodeEntry();
     }
 
     private void appendWhenInOrder(Proposal encoded, byte[] payload) {

@@ -3,11 +3,15 @@ package dev.tidemark.home.sequencer;
 import dev.tidemark.home.sequencer.PendingRequest.Item;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * The requests that have operations left to prepare. They are served round-robin, one quantum of operations at a time,
- * so that a small request does not wait for all of a large one. Confined to the event loop.
+ * The requests that have operations left to prepare. Their flows get equal numbers of operations, so that one overloaded flow
+ * delays no other. The requests of a flow are served round-robin, one quantum at a time, so that a small one does not wait for all of a large
+ * one. Confined to the event loop.
  */
 final class RequestQueue {
     static final int MAX_QUANTUM_OPERATION_COUNT = 128;
@@ -15,10 +19,35 @@ final class RequestQueue {
     static final int MAX_QUANTUM_BYTES = 256 << 10;
     private static final int LARGE_RECORD_BYTES = 4 << 10;
 
-    private final Deque<PendingRequest> requests = new ArrayDeque<>();
+    /** The waiting requests of one flow. */
+    static final class Backlog {
+        private final Deque<PendingRequest> requests = new ArrayDeque<>();
+        private long roundOperationCount;
+        private long byteCount;
+
+        /** The operations left in its turn. The excess of the last quantum counts toward the next turn. */
+        private int turnOperationCount = MAX_QUANTUM_OPERATION_COUNT;
+
+        int getRequestCount() {
+            return requests.size();
+        }
+
+        long getByteCount() {
+            return byteCount;
+        }
+
+        long getLongestWaitNanos(long nanoTime) {
+            return requests.isEmpty() ? 0 : requests.getFirst().getInitialWaitNanos(nanoTime);
+        }
+    }
+
+    private static final Backlog EMPTY_BACKLOG = new Backlog();
+
+    /** In the order of their turns. None is empty. */
+    private final SequencedMap<FlowHistory, Backlog> backlogs = new LinkedHashMap<>();
+
     private final long timeoutNanos;
     private final Consumer<Item> onTimeout;
-    private long roundOperationCount;
     private long delayCount;
 
     /** Passes the remaining items of a request that has waited for {@code timeoutNanos} to {@code onTimeout}. */
@@ -28,12 +57,21 @@ final class RequestQueue {
     }
 
     boolean isEmpty() {
-        return requests.isEmpty();
+        return backlogs.isEmpty();
     }
 
-    /** Returns about how many operations precede the first quantum of a request that is added now. */
-    long getRoundOperationCount() {
-        return roundOperationCount;
+    Backlog getBacklog(FlowHistory flow) {
+        return backlogs.getOrDefault(flow, EMPTY_BACKLOG);
+    }
+
+    /** Returns about the cost of the operations that precede the first quantum of a request of {@code flow} that is added now. */
+    double estimatePrecedingCost(FlowHistory flow) {
+        long operationCount = getBacklog(flow).roundOperationCount + MAX_QUANTUM_OPERATION_COUNT;
+        double cost = 0;
+        for (Map.Entry<FlowHistory, Backlog> entry : backlogs.entrySet()) {
+            cost += entry.getKey().getMeanCost() * Math.min(operationCount, entry.getValue().roundOperationCount);
+        }
+        return cost;
     }
 
     /** Records that requests of this queue wait for capacity. */
@@ -46,15 +84,38 @@ final class RequestQueue {
     }
 
     void addRequest(PendingRequest request) {
-        requests.addLast(request);
-        roundOperationCount += getQuantumOperationCount(request);
+        Backlog backlog = backlogs.computeIfAbsent(request.getFlow(), _ -> new Backlog());
+        backlog.requests.addLast(request);
+        backlog.roundOperationCount += getQuantumOperationCount(request);
+        backlog.byteCount += request.getByteCount();
     }
 
     void removeRequest(PendingRequest request) {
         if (request.getUntakenCount() > 0) {
-            requests.remove(request);
-            roundOperationCount -= getQuantumOperationCount(request);
+            detachRequest(request);
+            removeBacklogIfEmpty(request.getFlow());
         }
+    }
+
+    private void detachRequest(PendingRequest request) {
+        Backlog backlog = getBacklog(request.getFlow());
+        if (backlog.requests.remove(request)) {
+            backlog.roundOperationCount -= getQuantumOperationCount(request);
+            backlog.byteCount -= request.getByteCount();
+        }
+    }
+
+    private void removeBacklogIfEmpty(FlowHistory flow) {
+        if (getBacklog(flow).requests.isEmpty()) {
+            backlogs.remove(flow);
+        }
+    }
+
+    /** Removes and returns the next request of {@code flow}, which must have one. */
+    PendingRequest removeFirstRequest(FlowHistory flow) {
+        PendingRequest request = getBacklog(flow).requests.getFirst();
+        removeRequest(request);
+        return request;
     }
 
     /**
@@ -90,9 +151,10 @@ final class RequestQueue {
         int maxOperationCount = idleWorkers ? SHORT_QUANTUM_OPERATION_COUNT : MAX_QUANTUM_OPERATION_COUNT;
         Deque<Item> items = new ArrayDeque<>();
         long sliceBytes = 0;
-        while (!requests.isEmpty() && items.size() < maxOperationCount / 2 && sliceBytes < MAX_QUANTUM_BYTES / 2) {
-            PendingRequest request = requests.removeFirst();
-            roundOperationCount -= getQuantumOperationCount(request);
+        while (!backlogs.isEmpty() && items.size() < maxOperationCount / 2 && sliceBytes < MAX_QUANTUM_BYTES / 2) {
+            Backlog backlog = backlogs.firstEntry().getValue();
+            PendingRequest request = backlog.requests.getFirst();
+            detachRequest(request);
             while (request.getUntakenCount() > 0 && nanoTime - request.getArrivalNanos() > timeoutNanos) {
                 request.markTimedOut();
                 onTimeout.accept(request.takeItem());
@@ -102,11 +164,19 @@ final class RequestQueue {
                     count > 0 && sliceBytes < byteLimit;
                     count--) {
                 items.addLast(request.takeItem());
-                sliceBytes += items.getLast().getExpectedRecordBytes();
+                int recordBytes = items.getLast().getExpectedRecordBytes();
+                sliceBytes += recordBytes;
+                backlog.turnOperationCount -=
+                        Math.max(1, recordBytes / (MAX_QUANTUM_BYTES / MAX_QUANTUM_OPERATION_COUNT));
             }
             if (request.getUntakenCount() > 0) {
                 addRequest(request);
             }
+            if (backlog.turnOperationCount <= 0) {
+                backlog.turnOperationCount = Math.max(1, backlog.turnOperationCount + MAX_QUANTUM_OPERATION_COUNT);
+                backlogs.putLast(request.getFlow(), backlog);
+            }
+            removeBacklogIfEmpty(request.getFlow());
         }
         return items;
     }

@@ -17,6 +17,7 @@ import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteShape;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -82,7 +83,8 @@ public final class Sequencer {
         Slice(Share share, Deque<Item> items) {
             this.share = share;
             expectedCost = items.stream()
-                    .mapToDouble(item -> FlowControl.computeCost(item.getExpectedRecordBytes()))
+                    .mapToDouble(item -> item.request().getFlow().getMeanCost()
+                            * FlowControl.computeCost(item.getExpectedRecordBytes()))
                     .sum();
             this.items = items;
             expectedBytes =
@@ -120,7 +122,7 @@ public final class Sequencer {
         timeoutResult = WriteResult.ofFailure(ApiException.rejected("the write was not admitted within "
                         + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
                 .toError());
-        queues = new AdmissionQueues(flowControl, queueTimeout, item -> completeItem(item, timeoutResult));
+        queues = new AdmissionQueues(flowControl, queueTimeout, timeoutResult, this::completeItem);
         preparer = new WritePreparer(store, recentWrites);
         schema = new WriteSchema(proposer.getCatalog(), term.settings());
     }
@@ -132,12 +134,16 @@ public final class Sequencer {
     CompletableFuture<List<WriteResult>> executeWrites(
             WriteRequest writeRequest, WriteDelivery delivery, List<WriteResult> committedResults) {
         PendingRequest request = new PendingRequest(
-                writeRequest, delivery, committedResults, term.loop().getNanoTime());
+                writeRequest,
+                delivery,
+                committedResults,
+                queues.getFlow(WriteShape.ofOperations(writeRequest.operations())),
+                term.loop().getNanoTime());
         if (committedResults.isEmpty()) {
             checkWriteHold(writeRequest);
             queues.checkCapacity(request);
         }
-        queues.addPendingBytes(request.getPriority(), request.getByteCount());
+        queues.recordArrival(request);
         unanswered.add(request);
         if (request.getUntakenCount() == 0) {
             respondAfterCommit(request);
@@ -317,7 +323,10 @@ public final class Sequencer {
                     completeItem(item, OVERSIZED_RESULT);
                     return;
                 }
-                double cost = FlowControl.computeCost(change.cost().weightedBytes());
+                double cost = change.attributes() == null
+                        ? FlowControl.computeCost(change.cost().weightedBytes())
+                        : FlowControl.ATTRIBUTE_UPDATE_COST;
+                item.request().getFlow().recordCost(cost);
                 flowControl.chargeCost(cost, share.getPriority());
                 queues.chargeShare(share, cost);
                 flowControl.chargeExcessSteps(record.seqNo(), change.cost().excessStepCount());

@@ -3,7 +3,6 @@ package dev.tidemark.home.leader;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +64,7 @@ class FlowControlTest {
     private boolean reportsPoint;
     private List<ReplicaStatus> openingReplicas = List.of();
     private Map<Long, Double> applyCostsByIndexId = Map.of();
+    private double attributeUpdateCost = 1;
     private int receivedBatchCount;
     private int appliedBatchCount;
     private double applyBudget;
@@ -74,25 +75,61 @@ class FlowControlTest {
     private long maxLatencyMs;
     private long savedCount;
     private long rejectedCount;
+    private long refusedIndexCount;
+    private LongSummaryStatistics indexLatenciesMs = new LongSummaryStatistics();
 
     /** At production scale, since bulk sizes matter: Poisson arrivals of bulks of 100 rise within 5 s to 30,000 index operations and 100,000 increments per second. */
     @Test
     void neitherThrottlesPacedIncrementsNorClassifiesThemAsLowPriority() {
-        checkPacedIncrements(5);
+        checkPacedIncrements(5, 2);
     }
 
-    /** An expected failure: bug 410 is open. */
     @Test
-    void throttlesPacedIncrementsThatStartUnderTheInitialLimitOfALeader() {
-        assertThatThrownBy(() -> checkPacedIncrements(1))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("low-priority bulks");
+    void keepsPacedIncrementsNormalThatStartUnderTheInitialLimitOfALeader() {
+        checkPacedIncrements(1, 5);
     }
 
-    private void checkPacedIncrements(int leaderAgeSeconds) {
+    /** The region can apply the index operations and 30% of the increments. */
+    @Test
+    void refusesAnOverloadOfIncrementsQuicklyWithoutHarmToOtherWrites() {
+        regionCapacity = 37_500;
+        attributeUpdateCost = 0.25;
+        schedulePacedIncrements(5, 26);
+        runLoad(0, 3);
+        indexLatenciesMs = new LongSummaryStatistics();
+        runLoad(0, 20);
+        assertThat(maxLagMs).isLessThan(2_500);
+        assertThat(indexLatenciesMs.getMax()).isLessThan(500);
+        maxLagMs = 0;
+        maxLatencyMs = 0;
+        savedCount = 0;
+        runLoad(0, 3);
+        System.out.println("## " + maxLagMs + " " + maxLatencyMs + " " + savedCount / 3 + " " + indexLatenciesMs);
+
+        assertThat(refusedIndexCount).isZero();
+        assertThat(maxLatencyMs).isLessThan(1_000);
+        assertThat(maxLagMs).isLessThan(500);
+        assertThat(savedCount / 3).isGreaterThan(45_000);
+    }
+
+    private void checkPacedIncrements(int leaderAgeSeconds, int queueingSeconds) {
+        regionCapacity = 170_000;
+        List<WritePriority> priorities = schedulePacedIncrements(leaderAgeSeconds, 7);
+        runLoad(0, queueingSeconds);
+        maxLatencyMs = 0;
+        runLoad(0, 8 - queueingSeconds);
+
+        assertThat(Collections.frequency(priorities, WritePriority.LOW))
+                .as("low-priority bulks")
+                .isZero();
+        assertThat(savedCount).isEqualTo(100L * leaderAgeSeconds + 100L * priorities.size());
+        assertThat(maxLatencyMs).isLessThan(50);
+    }
+
+    /** Returns a list that gets the priority of each bulk when it is sent. */
+    private List<WritePriority> schedulePacedIncrements(int leaderAgeSeconds, int durationSeconds) {
         home = new SimulatedHome(1, Map.of());
         home.createIndex(INDEX_NAME, "");
-        regionCapacity = 170_000;
         // A new leader keeps its initial limit for 3 s, because region "us" never reports.
         runLoad(100, leaderAgeSeconds);
         WriteClassifier classifier = new WriteClassifier(home.simulation::getNanoTime);
@@ -109,7 +146,7 @@ class FlowControlTest {
         List<WritePriority> priorities = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(1);
         for (double seconds = 0;
-                seconds < 7;
+                seconds < durationSeconds;
                 seconds += random.nextExponential() / (1_300 * Math.clamp(seconds / 5, 0.1, 1))) {
             List<WriteOperation> bulk = Collections.nCopies(
                     100,
@@ -124,25 +161,22 @@ class FlowControlTest {
                                 new WriteRequest(bulk).withPriority(ticket.getPriority()),
                                 Duration.ofSeconds(30),
                                 List.of(ticket))
+                        .exceptionally(_ -> List.of())
                         .thenAccept(results -> {
-                            maxLatencyMs =
-                                    Math.max(maxLatencyMs, (home.simulation.getNanoTime() - startNanos) / 1_000_000);
-                            savedCount += results.stream()
+                            long latencyMs = (home.simulation.getNanoTime() - startNanos) / 1_000_000;
+                            long bulkSavedCount = results.stream()
                                     .filter(result -> result.seqNo() > 0)
                                     .count();
+                            maxLatencyMs = Math.max(maxLatencyMs, latencyMs);
+                            savedCount += bulkSavedCount;
+                            if (bulk.getFirst().type() == WriteOperation.Type.INDEX) {
+                                indexLatenciesMs.accept(latencyMs);
+                                refusedIndexCount += bulk.size() - bulkSavedCount;
+                            }
                         });
             });
         }
-        long initialSavedCount = 100L * leaderAgeSeconds;
-        runLoad(0, 2);
-        maxLatencyMs = 0;
-        runLoad(0, 6);
-
-        assertThat(Collections.frequency(priorities, WritePriority.LOW))
-                .as("low-priority bulks")
-                .isZero();
-        assertThat(savedCount).isEqualTo(initialSavedCount + 100L * priorities.size());
-        assertThat(maxLatencyMs).isLessThan(50);
+        return priorities;
     }
 
     @ParameterizedTest
@@ -719,11 +753,13 @@ class FlowControlTest {
     }
 
     private double computeApplyCost(Batch batch) {
-        return applyCostsByIndexId.isEmpty()
+        return applyCostsByIndexId.isEmpty() && attributeUpdateCost == 1
                 ? (double) (batch.lastSeqNo() - batch.firstSeqNo() + 1)
                 : batch.decodeRecords().stream()
                         .mapToDouble(record -> record instanceof DocumentRecord document
-                                ? applyCostsByIndexId.getOrDefault(document.indexId(), 1.0)
+                                ? applyCostsByIndexId.getOrDefault(
+                                        document.indexId(),
+                                        record instanceof DocumentRecord.Update ? attributeUpdateCost : 1.0)
                                 : 1)
                         .sum();
     }

@@ -1,33 +1,17 @@
 package dev.tidemark.protocol.home;
 
 import dev.tidemark.protocol.home.WriteFlow.Admission;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * Chooses the priority of a gateway's write requests that name none. It groups them by shape, because a batch job can have any number of
- * connections and keys, and can share them with other writers. Thread-safe.
+ * Chooses the priority of a gateway's write requests that name none. It groups them by {@link WriteShape}. Thread-safe.
  */
 public final class WriteClassifier {
     private static final int MAX_FLOW_COUNT = 1_024;
     private static final int BYTES_PER_WRITE = 1_024;
-
-    private enum SizeClass {
-        SINGLE,
-        SMALL,
-        MEDIUM,
-        LARGE;
-
-        static SizeClass classifyCount(int operationCount) {
-            return operationCount == 1 ? SINGLE : operationCount <= 16 ? SMALL : operationCount <= 128 ? MEDIUM : LARGE;
-        }
-    }
-
-    private record Shape(String firstIndexName, Set<WriteOperation.Type> types, SizeClass sizeClass) {}
 
     /** One classified request. Pass it to {@link WriteSender}, or call {@link #recordRefusal}. */
     public final class Ticket {
@@ -67,7 +51,7 @@ public final class WriteClassifier {
     private final long startNanos;
 
     /** In the order of their last requests. */
-    private final SequencedMap<Shape, WriteFlow> flows = new LinkedHashMap<>(16, 0.75f, true);
+    private final SequencedMap<WriteShape, WriteFlow> flows = new LinkedHashMap<>(16, 0.75f, true);
 
     public WriteClassifier(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -76,20 +60,19 @@ public final class WriteClassifier {
 
     /** {@code operations} must not be empty. */
     public Ticket classifyRequest(List<WriteOperation> operations) {
-        Set<WriteOperation.Type> types = EnumSet.noneOf(WriteOperation.Type.class);
+
         long cost = 0;
         for (WriteOperation operation : operations) {
-            types.add(operation.type());
+
             cost += Math.max(1, operation.body().length / BYTES_PER_WRITE);
         }
-        return createTicket(
-                new Shape(operations.getFirst().indexName(), types, SizeClass.classifyCount(operations.size())), cost);
+        return createTicket(WriteShape.ofOperations(operations), cost);
     }
 
-    private synchronized Ticket createTicket(Shape shape, long cost) {
+    private synchronized Ticket createTicket(WriteShape shape, long cost) {
         // The first large bulks of a job are seconds of work, and are all sent before any response.
         WriteFlow.State initialState =
-                shape.sizeClass() == SizeClass.LARGE ? WriteFlow.State.UNTHROTTLED : WriteFlow.State.PACED;
+                shape.sizeClass() == WriteShape.SizeClass.LARGE ? WriteFlow.State.UNTHROTTLED : WriteFlow.State.PACED;
         WriteFlow flow = flows.computeIfAbsent(shape, _ -> new WriteFlow(initialState, getTime()));
         if (flows.size() > MAX_FLOW_COUNT) {
             flows.pollFirstEntry();

@@ -15,6 +15,8 @@ final class WriteFlow {
     /** A change of state needs the same evidence in this many consecutive intervals. */
     private static final int EVIDENCE_INTERVAL_COUNT = 4;
 
+    private static final int MAX_FLAT_INTERVAL_COUNT = 2;
+
     /**
      * The pending cost of unthrottled writers is constant, whereas that of paced ones grows, drains or varies at random. It counts as
      * constant if its lowest peak is this part of its highest.
@@ -37,6 +39,9 @@ final class WriteFlow {
 
     private static final double RATE_RISE_SECONDS = 2;
     private static final double RATE_DECAY_SECONDS = 10;
+
+    /** A flow that is refused overloads the cluster. In the normal class, it would keep the regions over a second behind. */
+    private static final double REFUSED_RATE_DECAY_SECONDS = 1;
 
     enum State {
         /** The writers choose their rate. */
@@ -74,6 +79,7 @@ final class WriteFlow {
     private Interval interval;
     private int immediateIntervalCount;
     private int growingIntervalCount;
+    private int flatIntervalCount;
     private long highestPeakCost;
     private long pendingCost;
     private long normalPendingCost;
@@ -149,20 +155,27 @@ final class WriteFlow {
 
     private void observeQueuedInterval(double seconds, long maxNormalPendingCost) {
         immediateIntervalCount = 0;
-        growingIntervalCount = interval.peakCost > highestPeakCost ? growingIntervalCount + 1 : 0;
-        highestPeakCost = Math.max(highestPeakCost, interval.peakCost);
+        if (interval.peakCost > highestPeakCost) {
+            // A backlog of few large requests has no new peak in some intervals.
+            growingIntervalCount = flatIntervalCount > MAX_FLAT_INTERVAL_COUNT ? 1 : growingIntervalCount + 1;
+            flatIntervalCount = 0;
+            highestPeakCost = interval.peakCost;
+        } else {
+            flatIntervalCount++;
+        }
         queuedPeakCosts.addLast(interval.peakCost);
         if (queuedPeakCosts.size() > STEADY_INTERVAL_COUNT) {
             queuedPeakCosts.removeFirst();
         }
-        if (growingIntervalCount >= EVIDENCE_INTERVAL_COUNT) {
+        if (growingIntervalCount >= EVIDENCE_INTERVAL_COUNT && flatIntervalCount == 0 && interval.refusedCount == 0) {
             state = State.PACED;
         } else if (state == State.PACED && keepsQueueFull(maxNormalPendingCost)) {
             state = State.UNTHROTTLED;
             highestPeakCost = Collections.max(queuedPeakCosts);
-        } else if (state == State.UNTHROTTLED && interval.refusedCount == 0) {
-            // Refusals also keep the pending cost of a paced writer constant, so they do not refute its rate.
-            pacedRate *= Math.exp(-seconds / RATE_DECAY_SECONDS);
+            growingIntervalCount = 0;
+        } else if (state == State.UNTHROTTLED) {
+            pacedRate *=
+                    Math.exp(-seconds / (interval.refusedCount > 0 ? REFUSED_RATE_DECAY_SECONDS : RATE_DECAY_SECONDS));
         }
     }
 
