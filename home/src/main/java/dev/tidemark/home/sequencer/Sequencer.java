@@ -255,7 +255,7 @@ public final class Sequencer {
             if (slice.items.isEmpty()) {
                 sliceBytes -= slices.removeFirst().expectedBytes;
                 queues.chargeShare(slice.share, -slice.expectedCost);
-                recentWrites.evictWrites(findEvictableSeqNo(), 0);
+                recentWrites.evictWrites(findEvictableSeqNo());
             } else if (prepared == null) {
                 break;
             } else if (slice.items.getFirst().isWithdrawn()) {
@@ -264,7 +264,7 @@ public final class Sequencer {
             } else if (!prepared.hasUsableWrite(refreshSchema())) {
                 prepareSlice(slice);
             } else if (admitWrite()) {
-                sequenceWrite(slice.items.removeFirst(), prepared.resolveNextWrite(), slice.share);
+                sequenceWrite(slice, prepared.resolveNextWrite());
             }
         }
         fillSlices();
@@ -284,7 +284,7 @@ public final class Sequencer {
         Duration delay = flowControl.getAdmissionDelay();
         if (recentWrites.getByteCount() > MAX_RECENT_BYTES) {
             // This bounds the uncommitted entries too. The eviction may invalidate slices, which are prepared again.
-            recentWrites.evictWrites(store.getReadableSeqNo(), 0);
+            recentWrites.evictWrites(store.getReadableSeqNo());
             delay = STORE_POLL_INTERVAL;
         }
         if (!delay.isZero()) {
@@ -298,7 +298,9 @@ public final class Sequencer {
         return !paused;
     }
 
-    private void sequenceWrite(Item item, Resolution resolution, Share share) {
+    private void sequenceWrite(Slice slice, Resolution resolution) {
+        Item item = slice.items.removeFirst();
+        Share share = slice.share;
         // Nothing else is sequenced between this check and the record, even if the process pauses there.
         if (item.request().isExpired(term.loop().getNanoTime())) {
             completeItem(item, EXPIRED_RESULT);
@@ -306,6 +308,10 @@ public final class Sequencer {
         }
         switch (resolution) {
             case Resolution.Unchanged(WriteResult result) -> completeItem(item, result);
+            case Resolution.SourceRequired _ -> {
+                slice.items.addFirst(item);
+                prepareSlice(slice);
+            }
             case Resolution.Deferred _ ->
                 deferExpensiveWrite(item, operations -> runDeferredChecks(item.request(), operations));
             case Resolution.StoreFailed _ ->
@@ -334,7 +340,7 @@ public final class Sequencer {
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.proposeDocument(record, recordBytes, cost);
-                // An attribute update has a small record, but resolving it copies the source.
+                // An attribute update has a small record, but resolving it may copy the source.
                 getQueue(item.request())
                         .updateExpectedRecordBytes(
                                 item, Math.max(change.cost().weightedBytes(), state.getSourceLength()));

@@ -9,6 +9,7 @@ import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.write.ParsedWrite;
 import dev.tidemark.home.write.Resolution;
 import dev.tidemark.home.write.SourceChecks;
+import dev.tidemark.home.write.UpdateBodyCache;
 import dev.tidemark.home.write.WriteSchema;
 import dev.tidemark.protocol.home.WriteOperation;
 import java.util.ArrayDeque;
@@ -26,13 +27,21 @@ final class WritePreparer {
     private static final int MAX_LOADED_BYTES = 1 << 20;
 
     /**
-     * A speculative resolution, valid while the document is still at {@code baseSeqNo}.
+     * A speculative resolution, valid while the document is still in state {@code base}.
      *
      * @param write null if the operation fails whatever the state of its document
      */
-    private record PreparedWrite(@Nullable ParsedWrite write, long baseSeqNo, Resolution resolution, int loadedBytes) {}
+    private record PreparedWrite(@Nullable ParsedWrite write, DocumentState base, Resolution resolution) {
+        PreparedWrite(Resolution resolution) {
+            this(null, DocumentState.ABSENT, resolution);
+        }
 
-    private static final PreparedWrite DEFERRED_WRITE = new PreparedWrite(null, 0, new Resolution.Deferred(), 0);
+        int getLoadedBytes() {
+            return base.getSourceLength();
+        }
+    }
+
+    private static final PreparedWrite DEFERRED_WRITE = new PreparedWrite(new Resolution.Deferred());
 
     /** The speculative resolutions of consecutive operations. Confined to the event loop once it has been returned. */
     final class PreparedWrites {
@@ -63,8 +72,13 @@ final class WritePreparer {
             PreparedWrite prepared = writes.remove();
             if (prepared.write() != null) {
                 DocumentState newest = recentWrites.findState(prepared.write().getKey());
-                if (newest != null && newest.seqNo() != prepared.baseSeqNo()) {
-                    return prepared.write().resolveWrite(newest);
+                if (newest != null && newest.seqNo() != prepared.base().seqNo()) {
+                    ParsedWrite write = prepared.write();
+                    Resolution resolution = write.resolveWrite(newest);
+                    return resolution instanceof Resolution.SourceRequired
+                            ? write.resolveWrite(newest.completeSource(prepared.base())
+                                    .completeSource(recentWrites.findStateWithSource(write.getKey())))
+                            : resolution;
                 }
             }
             return prepared.resolution();
@@ -86,15 +100,16 @@ final class WritePreparer {
             items.stream().skip(1).forEach(item -> prefetchDocument(item.getOperation(), schema));
         }
         long loadedBytes = 0;
+        UpdateBodyCache bodies = new UpdateBodyCache();
         Set<PendingRequest> deferredRequests = new HashSet<>();
         for (int index = 0; index < items.size() && loadedBytes < MAX_LOADED_BYTES; index++) {
             PendingRequest request = items.get(index).request();
             PreparedWrite write =
-                    deferredRequests.contains(request) ? DEFERRED_WRITE : prepareItem(items.get(index), schema);
+                    deferredRequests.contains(request) ? DEFERRED_WRITE : prepareItem(items.get(index), schema, bodies);
             if (write.resolution() instanceof Resolution.Deferred) {
                 deferredRequests.add(request);
             }
-            loadedBytes += write.loadedBytes();
+            loadedBytes += write.getLoadedBytes();
             prepared.writes.add(write);
         }
         return prepared;
@@ -106,41 +121,59 @@ final class WritePreparer {
             Iterator<WriteOperation> remaining = operations.iterator();
             long loadedBytes = 0;
             do {
-                loadedBytes += prepareWrite(remaining.next(), schema, recorder).loadedBytes();
+                loadedBytes += prepareWrite(remaining.next(), schema, recorder, new UpdateBodyCache())
+                        .getLoadedBytes();
             } while (remaining.hasNext() && loadedBytes < MAX_LOADED_BYTES && hasTimeLeft.getAsBoolean());
         });
     }
 
-    private PreparedWrite prepareItem(PendingRequest.Item item, WriteSchema schema) {
+    private PreparedWrite prepareItem(PendingRequest.Item item, WriteSchema schema, UpdateBodyCache bodies) {
         IndexCondition condition = item.request().findIndexCondition();
         ApiError violation =
                 condition == null ? null : schema.findViolation(condition).orElse(null);
         return violation == null
-                ? prepareWrite(item.getOperation(), schema, item.request().getSourceChecks())
-                : new PreparedWrite(null, 0, Resolution.ofFailure(violation.toException()), 0);
+                ? prepareWrite(item.getOperation(), schema, item.request().getSourceChecks(), bodies)
+                : new PreparedWrite(Resolution.ofFailure(violation.toException()));
     }
 
-    private PreparedWrite prepareWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {
+    private PreparedWrite prepareWrite(
+            WriteOperation operation, WriteSchema schema, SourceChecks checks, UpdateBodyCache bodies) {
         try {
-            ParsedWrite write = ParsedWrite.parseWrite(operation, schema, checks);
-            boolean needsSource = ParsedWrite.needsSource(operation);
-            DocumentState recent = recentWrites.findState(write.getKey());
-            DocumentState base = recent != null ? recent : store.readDocument(write.getKey(), needsSource);
-            return new PreparedWrite(
-                    write, base.seqNo(), write.resolveWrite(base), needsSource ? base.getSourceLength() : 0);
+            return resolveWrite(ParsedWrite.parseWrite(operation, schema, checks, bodies));
         } catch (SourceChecks.DeferredException _) {
             return DEFERRED_WRITE;
         } catch (ApiException e) {
-            return new PreparedWrite(
-                    null, 0, e.getStatus() >= 500 ? new Resolution.StoreFailed() : Resolution.ofFailure(e), 0);
+            return new PreparedWrite(e.getStatus() >= 500 ? new Resolution.StoreFailed() : Resolution.ofFailure(e));
         }
+    }
+
+    private PreparedWrite resolveWrite(ParsedWrite write) {
+        DocumentState recent = recentWrites.findState(write.getKey());
+        DocumentState base = recent != null ? recent : store.readDocument(write.getKey(), write::needsSource);
+        Resolution resolution = write.resolveWrite(base);
+        if (resolution instanceof Resolution.SourceRequired) {
+            base = loadSource(write.getKey(), base);
+            resolution = write.resolveWrite(base);
+        }
+        return new PreparedWrite(write, base, resolution);
+    }
+
+    /** If a concurrent write has changed the document, this may return the store's state, which the serial step checks like any other. */
+    private DocumentState loadSource(DocumentKey key, DocumentState state) {
+        DocumentState completed = state.completeSource(recentWrites.findStateWithSource(key));
+        if (!completed.lacksSource()) {
+            return completed;
+        }
+        DocumentState stored = store.readDocument(key, true);
+        completed = state.completeSource(stored);
+        return completed.lacksSource() ? stored : completed;
     }
 
     private void prefetchDocument(WriteOperation operation, WriteSchema schema) {
         try {
             DocumentKey key = new DocumentKey(schema.getIndexId(operation.indexName()), operation.id());
             if (recentWrites.findState(key) == null) {
-                store.prefetchDocument(key, ParsedWrite.needsSource(operation));
+                store.prefetchDocument(key, ParsedWrite.mayNeedSource(operation));
             }
         } catch (ApiException _) {
             // The index does not exist, which parsing reports in the operation's result.

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -129,11 +130,11 @@ final class Database implements AutoCloseable {
         return progress;
     }
 
-    DocumentState readDocument(DocumentKey key, boolean withSource) throws RocksDBException {
+    DocumentState readDocument(DocumentKey key, Predicate<DocumentState> needsSource) throws RocksDBException {
         byte[] keyBytes = key.encodeKey();
         byte[] cached = rowCache.findValue(keyBytes);
         DocumentState state =
-                cached == null ? null : completeState(key, keyBytes, MetadataRow.decodeValue(cached), withSource);
+                cached == null ? null : completeState(key, keyBytes, MetadataRow.decodeValue(cached), needsSource);
         long incompleteSeqNo = 0;
         while (state == null) {
             byte[] value = db.get(metadata, options.read, keyBytes);
@@ -141,7 +142,7 @@ final class Database implements AutoCloseable {
                 return DocumentState.ABSENT;
             }
             MetadataRow row = MetadataRow.decodeValue(value);
-            state = completeState(key, keyBytes, row, withSource);
+            state = completeState(key, keyBytes, row, needsSource);
             // A write between the lookups has replaced the metadata too.
             if (state == null && row.seqNo() == incompleteSeqNo) {
                 throw row.createMissingSourceFailure(key.id());
@@ -152,10 +153,12 @@ final class Database implements AutoCloseable {
     }
 
     /** Returns null if the source is needed and is not the one that {@code row} rests on. */
-    private @Nullable DocumentState completeState(DocumentKey key, byte[] keyBytes, MetadataRow row, boolean withSource)
+    private @Nullable DocumentState completeState(
+            DocumentKey key, byte[] keyBytes, MetadataRow row, Predicate<DocumentState> needsSource)
             throws RocksDBException {
-        if (!withSource || !row.isLive()) {
-            return row.toState(null);
+        DocumentState state = row.toState(null);
+        if (!row.isLive() || !needsSource.test(state)) {
+            return state;
         }
         byte[] base = sourceCache.findValue(row.getSourceSeqNo());
         if (base == null) {

@@ -52,6 +52,28 @@ public record DocumentState(
         };
     }
 
+    /** Returns whether the document is live, and its source was not read. */
+    public boolean lacksSource() {
+        return kind == Kind.LIVE && source == null;
+    }
+
+    /**
+     * Returns this state with its source, if {@code earlier} has a source from the same put, and else unchanged. This state's patch has every field
+     * in which the two differ.
+     */
+    public DocumentState completeSource(@Nullable DocumentState earlier) {
+        if (source != null
+                || attributes == null
+                || earlier == null
+                || earlier.source == null
+                || earlier.seqNo > seqNo
+                || earlier.seqNo < attributes.contentSeqNo()) {
+            return this;
+        }
+        return new DocumentState(
+                kind, seqNo, version, externalVersion, attributes.patch().applyTo(earlier.source), attributes);
+    }
+
     public int getSourceLength() {
         return source == null ? 0 : source.length;
     }

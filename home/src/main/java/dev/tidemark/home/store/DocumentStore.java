@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -119,7 +120,12 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
-        return runTimedOperation(database -> database.readDocument(key, withSource));
+        return readDocument(key, _ -> withSource);
+    }
+
+    @Override
+    public DocumentState readDocument(DocumentKey key, Predicate<DocumentState> needsSource) {
+        return runTimedOperation(database -> database.readDocument(key, needsSource));
     }
 
     /** Returns the retained receipts, or empty if the store has none or is unusable. Counts as a call that changes the state. */

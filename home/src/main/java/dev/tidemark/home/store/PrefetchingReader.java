@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Overlaps the disk reads of a store that is larger than memory, where each worker would wait for one read at a time. A
@@ -50,8 +51,13 @@ public final class PrefetchingReader implements DocumentReader {
 
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
+        return readDocument(key, _ -> withSource);
+    }
+
+    @Override
+    public DocumentState readDocument(DocumentKey key, Predicate<DocumentState> needsSource) {
         long startNanos = nanoClock.getAsLong();
-        DocumentState state = store.readDocument(key, withSource);
+        DocumentState state = store.readDocument(key, needsSource);
         boolean slow = nanoClock.getAsLong() - startNanos > SLOW_LOOKUP_NANOS
                 && state.getSourceLength() <= MAX_TIMED_SOURCE_BYTES;
         slowRatio += ((slow ? 1 : 0) - slowRatio) / AVERAGED_LOOKUP_COUNT;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generations the fields of each generation that any region serves, builds or retains
  */
-record AttributeRules(List<AttributeFields> generations) {
+record AttributeRules(List<AttributeFields> generations, long maxDocumentBytes) {
     /** Returns the state after replacing the source of {@code current} with {@code source}, or null if that needs a put. */
     @Nullable
     AttributeState findNextState(DocumentState current, byte[] source) {
@@ -28,7 +28,11 @@ record AttributeRules(List<AttributeFields> generations) {
         }
         // A field of an earlier update may be no attribute in a newer generation.
         AttributePatch patch = state.patch().mergePatch(change);
-        return isApplicable(patch) ? new AttributeState(state.contentSeqNo(), patch) : null;
+        // An AttributeEdit can lengthen each literal, and cannot check the document's length.
+        long maxLength = source.length + (long) patch.values().size() * AttributeEdit.MAX_LITERAL_BYTES;
+        return maxLength <= maxDocumentBytes && isApplicable(patch)
+                ? new AttributeState(state.contentSeqNo(), patch)
+                : null;
     }
 
     /** Returns whether {@code fieldName} is an attribute in any generation. */
@@ -36,7 +40,18 @@ record AttributeRules(List<AttributeFields> generations) {
         return generations.stream().anyMatch(fields -> fields.isAttribute(fieldName));
     }
 
-    private boolean isApplicable(AttributePatch patch) {
+    /**
+     * Returns whether a top-level key of {@code source} continues a field name of {@code patch} after a dot. An update of that field may remove
+     * such a key, which an {@link AttributeEdit} cannot.
+     */
+    static boolean hasLongerKey(byte[] source, AttributePatch patch) {
+        return JsonMembers.splitObject(source, 0).stream()
+                .map(JsonMembers.Member::name)
+                .anyMatch(key -> key.indexOf('.') >= 0
+                        && patch.values().stream().anyMatch(value -> key.startsWith(value.fieldName() + ".")));
+    }
+
+    boolean isApplicable(AttributePatch patch) {
         for (AttributeFields fields : generations) {
             for (AttributeValue value : patch.values()) {
                 if (fields.encodeValue(value) == null && !fields.isUnindexed(value.fieldName())) {

@@ -49,13 +49,14 @@ final class IndexRules {
                 .distinct()
                 .toList();
         rootPath = MappedPath.createRoot(rules.stream().map(SchemaRule::schema).toList());
+        maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
         attributeRules = new AttributeRules(
-                rules.stream().map(rule -> rule.schema().getAttributeFields()).toList());
+                rules.stream().map(rule -> rule.schema().getAttributeFields()).toList(), maxDocumentBytes);
         newestGenerationSeqNo = index.generations().stream()
                 .mapToLong(Generation::beginSeqNo)
                 .max()
                 .orElseThrow();
-        maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
+
         maxNestingDepth = settings.get(CoreSettings.MAX_NESTING_DEPTH);
         hidesFields = SourceErrorRedaction.isRequired(index);
     }
@@ -97,16 +98,23 @@ final class IndexRules {
         return source.length > maxDocumentBytes;
     }
 
-    /** Returns whether {@link #validateMerged} must check an attribute update of {@code base}, which yields {@code source}. */
-    boolean needsValidation(DocumentState base, AttributePatch patch, byte[] source) {
+    /** Returns whether {@link #validateMerged} must check an attribute update of {@code base}. */
+    boolean needsValidation(DocumentState base, AttributePatch patch) {
         for (AttributeValue value : patch.values()) {
-            for (byte literalByte : value.literal()) {
-                if (literalByte < 0) {
-                    return true; // It may be invalid UTF-8.
-                }
+            if (!isAscii(value.literal())) {
+                return true; // It may be invalid UTF-8.
             }
         }
-        return base.seqNo() <= newestGenerationSeqNo || exceedsMaxLength(source);
+        return base.seqNo() <= newestGenerationSeqNo;
+    }
+
+    static boolean isAscii(byte[] literal) {
+        for (byte literalByte : literal) {
+            if (literalByte < 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** As {@link #validateSource} for the result of applying {@code edit} to {@code base}. */

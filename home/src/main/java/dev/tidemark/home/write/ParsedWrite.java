@@ -37,11 +37,11 @@ public final class ParsedWrite {
     private final SourceChecks checks;
     private final IndexingCost bodyCost;
 
-    private ParsedWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {
+    private ParsedWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks, UpdateBodyCache bodies) {
         this.operation = operation;
         this.schema = schema;
         WriteParameters.checkId(operation.id(), schema.getMaxIdBytes());
-        update = operation.type() == WriteOperation.Type.UPDATE ? UpdateBody.parseBody(operation.body()) : null;
+        update = operation.type() == WriteOperation.Type.UPDATE ? bodies.parseBody(operation.body()) : null;
         WriteCondition requestCondition = Objects.requireNonNullElse(operation.condition(), WriteCondition.NONE);
         condition = update == null ? requestCondition : update.mergeCondition(requestCondition);
         WriteParameters.checkCondition(operation.type(), condition, update != null && update.upsert() != null);
@@ -54,9 +54,10 @@ public final class ParsedWrite {
     }
 
     /** Parses and checks {@code operation}, or throws a 4xx {@link ApiException} or a {@link SourceChecks.DeferredException}. */
-    public static ParsedWrite parseWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {
+    public static ParsedWrite parseWrite(
+            WriteOperation operation, WriteSchema schema, SourceChecks checks, UpdateBodyCache bodies) {
         try {
-            return new ParsedWrite(operation, schema, checks);
+            return new ParsedWrite(operation, schema, checks, bodies);
         } catch (SourceChecks.DeferredException e) {
             throw e;
         } catch (RuntimeException | StackOverflowError e) {
@@ -68,17 +69,33 @@ public final class ParsedWrite {
         return key;
     }
 
-    /** Returns whether {@link #resolveWrite} needs the source of a live document. An index operation may be an attribute update. */
-    public static boolean needsSource(WriteOperation operation) {
+    /** Returns whether {@link #resolveWrite} may need the source of a live document. An index operation may be an attribute update. */
+    public static boolean mayNeedSource(WriteOperation operation) {
         return operation.type() == WriteOperation.Type.UPDATE || operation.type() == WriteOperation.Type.INDEX;
+    }
+
+    /** Returns whether {@link #resolveWrite} is expected to need the source of {@code current}, which is live. */
+    public boolean needsSource(DocumentState current) {
+        return mayNeedSource(operation) && !isResolvableFromPatch(current);
+    }
+
+    private boolean isResolvableFromPatch(DocumentState current) {
+        AttributeEdit edit = update == null ? null : update.attributeEdit();
+        AttributeState attributes = current.attributes();
+        return edit != null
+                && attributes != null
+                && edit.hasAllFields(attributes.patch())
+                && !index.needsValidation(current, attributes.patch());
     }
 
     /** Returns what this write does to a document in state {@code current}. A pure function. */
     public Resolution resolveWrite(DocumentState current) {
+        if (current.lacksSource() && needsSource(current)) {
+            return new Resolution.SourceRequired();
+        }
         try {
             if (condition.ifMaxSeqNo() != null && isAlreadyApplied(current)) {
-                return new Resolution.Unchanged(
-                        new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
+                return createNoop(current);
             }
             if (isDelete()) {
                 checkSeqNo(current);
@@ -132,7 +149,8 @@ public final class ParsedWrite {
         AttributeState attributes = Arrays.equals(current.source(), operation.body())
                 ? null
                 : findAttributeUpdate(current, operation.body());
-        return createChange(outcome, versions, operation.body(), attributes, bodyCost);
+        boolean isPut = attributes == null || AttributeRules.hasLongerKey(operation.body(), attributes.patch());
+        return createChange(outcome, versions, operation.body(), isPut ? null : attributes, bodyCost);
     }
 
     private @Nullable AttributeState findAttributeUpdate(DocumentState current, byte[] source) {
@@ -157,15 +175,45 @@ public final class ParsedWrite {
             return createChange(Outcome.CREATED, computeVersions(current), source, null, cost);
         }
         checkSeqNo(current);
+        Resolution resolution = isResolvableFromPatch(current) ? resolveFromPatch(body, current) : null;
+        if (resolution != null) {
+            return resolution;
+        }
+        return current.lacksSource() ? new Resolution.SourceRequired() : resolveFromSource(body, current);
+    }
+
+    /** Returns null if a new value needs a put, or is invalid. */
+    private @Nullable Resolution resolveFromPatch(UpdateBody body, DocumentState current) {
+        AttributeState attributes = Objects.requireNonNull(current.attributes());
+        AttributeEdit.Result result =
+                Objects.requireNonNull(body.attributeEdit()).applyTo(attributes.patch(), index);
+        if (result == null || !index.getAttributeRules().isApplicable(result.patch())) {
+            return null;
+        }
+        return body.detectNoop() && !result.changed()
+                ? createNoop(current)
+                : createChange(
+                        Outcome.UPDATED,
+                        computeVersions(current),
+                        null,
+                        new AttributeState(attributes.contentSeqNo(), result.patch()),
+                        IndexingCost.ZERO);
+    }
+
+    private Resolution resolveFromSource(UpdateBody body, DocumentState current) {
         SourceMerger.Merged merged = body.edit().applyTo(Objects.requireNonNull(current.source()), index);
         if (body.detectNoop() && !merged.changed()) {
-            return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
+            return createNoop(current);
         }
         AttributeState attributes = findAttributeUpdate(current, merged.source());
-        IndexingCost cost = attributes == null || index.needsValidation(current, attributes.patch(), merged.source())
+        IndexingCost cost = attributes == null || index.needsValidation(current, attributes.patch())
                 ? index.validateMerged(key.id(), merged, body.edit(), current, checks)
                 : IndexingCost.ZERO;
         return createChange(Outcome.UPDATED, computeVersions(current), merged.source(), attributes, cost);
+    }
+
+    private static Resolution createNoop(DocumentState current) {
+        return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
     }
 
     private boolean isDelete() {

@@ -19,7 +19,7 @@ public sealed interface Resolution {
     /**
      * The write emits a record.
      *
-     * @param source the whole source after the write, or null for a tombstone
+     * @param source the whole source after the write, or null for a tombstone and for an attribute update that has not read it
      * @param attributes null unless the record is an attribute update
      */
     record Changed(
@@ -48,7 +48,7 @@ public sealed interface Resolution {
         }
 
         public DocumentState createState(long seqNo) {
-            if (source == null) {
+            if (source == null && attributes == null) {
                 return new DocumentState(DocumentState.Kind.DELETED, seqNo, version, externalVersion, null, null);
             }
             return new DocumentState(
@@ -60,6 +60,9 @@ public sealed interface Resolution {
                     attributes == null ? AttributeState.ofPut(seqNo) : attributes);
         }
     }
+
+    /** The write must be resolved again, against a state that has its source. */
+    record SourceRequired() implements Resolution {}
 
     /** The write needs a check that {@link SourceChecks} has deferred. */
     record Deferred() implements Resolution {}

@@ -1,5 +1,12 @@
 package dev.tidemark.home.write;
 
+import dev.tidemark.home.write.JsonMembers.Member;
+import dev.tidemark.home.write.UpdateScript.Operator;
+import dev.tidemark.home.write.UpdateScript.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What an update does to a source. */
 sealed interface SourceEdit permits SourceEdit.PartialDocument, UpdateScript {
     /** Returns the edited source, which is not validated yet, or throws status 400. */
@@ -7,6 +14,10 @@ sealed interface SourceEdit permits SourceEdit.PartialDocument, UpdateScript {
 
     /** Returns a JSON object with the values that the request supplies, and with none that depends on the stored source. */
     byte[] buildSuppliedValues();
+
+    /** Returns null if this edit always needs the source. */
+    @Nullable
+    AttributeEdit toAttributeEdit();
 
     /** The {@code doc} of an update. */
     record PartialDocument(byte[] patch) implements SourceEdit {
@@ -18,6 +29,15 @@ sealed interface SourceEdit permits SourceEdit.PartialDocument, UpdateScript {
         @Override
         public byte[] buildSuppliedValues() {
             return patch;
+        }
+
+        @Override
+        public @Nullable AttributeEdit toAttributeEdit() {
+            List<Statement> statements = new ArrayList<>();
+            for (Member member : JsonMembers.splitObject(patch, 0)) {
+                statements.add(new Statement(List.of(member.name()), Operator.ASSIGN, member.copyValue()));
+            }
+            return AttributeEdit.ofStatements(statements, true);
         }
     }
 }

@@ -101,8 +101,10 @@ final class SourceMerger {
     }
 
     private static boolean haveEqualValues(Member first, Member second) {
-        byte[] firstValue = first.copyValue();
-        byte[] secondValue = second.copyValue();
+        return haveEqualValues(first.copyValue(), second.copyValue());
+    }
+
+    static boolean haveEqualValues(byte[] firstValue, byte[] secondValue) {
         return Arrays.equals(firstValue, secondValue)
                 || (!(isNaturalNumber(firstValue) && isNaturalNumber(secondValue))
                         && Json.MAPPER.readTree(firstValue).equals(Json.MAPPER.readTree(secondValue)));

@@ -13,11 +13,13 @@ import tools.jackson.core.JsonParser;
 /**
  * The body of an update.
  *
+ * @param attributeEdit the equivalent of {@code edit}, or null
  * @param upsert the document to create if the id has none, or null
  * @param scriptedUpsert whether {@code edit} applies to {@code upsert} too
  */
 record UpdateBody(
         SourceEdit edit,
+        @Nullable AttributeEdit attributeEdit,
         byte @Nullable [] upsert,
         boolean scriptedUpsert,
         boolean detectNoop,
@@ -54,8 +56,10 @@ record UpdateBody(
             if (script != null) {
                 throw WriteParameters.createValidationFailure("can't provide both script and doc");
             }
+            SourceEdit edit = new SourceEdit.PartialDocument(patch);
             return new UpdateBody(
-                    new SourceEdit.PartialDocument(patch),
+                    edit,
+                    edit.toAttributeEdit(),
                     docAsUpsert ? patch : upsert,
                     false,
                     detectNoop,
@@ -68,7 +72,8 @@ record UpdateBody(
         if (docAsUpsert) {
             throw WriteParameters.createValidationFailure("doc must be specified if doc_as_upsert is enabled");
         }
-        return new UpdateBody(script, upsert, scriptedUpsert, detectNoop, ifSeqNo, ifPrimaryTerm);
+        return new UpdateBody(
+                script, script.toAttributeEdit(), upsert, scriptedUpsert, detectNoop, ifSeqNo, ifPrimaryTerm);
     }
 
     /** Returns {@code condition}, which is that of the URL or the action line, with the condition of this body. */

@@ -29,7 +29,14 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
      */
     record Statement(List<String> keys, Operator operator, byte[] operand) {
         String getFieldName() {
-            return String.join(".", keys);
+            return keys.size() == 1 ? keys.getFirst() : String.join(".", keys);
+        }
+
+        /** Returns the field's next value, or throws status 400. {@code stored} is null if the field is missing. */
+        byte[] computeLiteral(@Nullable Member stored, IndexRules index) {
+            return operator == Operator.ASSIGN
+                    ? operand
+                    : computeValue(stored, this, index).getBytes(UTF_8);
         }
     }
 
@@ -38,10 +45,7 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
     public SourceMerger.Merged applyTo(byte[] source, IndexRules index) {
         byte[] result = source;
         for (Statement statement : statements) {
-            Member stored = findMember(result, statement);
-            byte[] value = statement.operator() == Operator.ASSIGN
-                    ? statement.operand()
-                    : computeValue(stored, statement, index).getBytes(UTF_8);
+            byte[] value = statement.computeLiteral(findMember(result, statement), index);
             if (value[0] == '{') {
                 // An assignment replaces a stored object, into which a partial document would merge.
                 result = index.mergeSource(result, createPatch(statement.keys(), NULL_LITERAL))
@@ -55,6 +59,11 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
             }
         }
         return new SourceMerger.Merged(result, true, true);
+    }
+
+    @Override
+    public @Nullable AttributeEdit toAttributeEdit() {
+        return AttributeEdit.ofStatements(statements, false);
     }
 
     @Override

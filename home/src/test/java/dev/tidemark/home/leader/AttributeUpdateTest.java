@@ -14,12 +14,15 @@ import dev.tidemark.core.record.HashRange;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.verify.DocumentDigest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -162,6 +165,96 @@ class AttributeUpdateTest {
                     .isNotEqualTo(DocumentDigest.ofRecord(new DocumentRecord.Put(
                             scanned.seqNo(), indexId, "a", scanned.version(), scanned.source())));
         }
+    }
+
+    @Test
+    void resolvesUpdatesOfPatchedFieldsWithoutTheSource() {
+        home.write(createIndexWrite("a", "{'price':1,'views':1}"));
+        updateDocument("{'price':2,'views':2}");
+        home.changeLeader();
+        home.sourceReadCount = 0;
+
+        updateDocument("{'price':300}");
+        home.write(createUpdate("a", "{'script':'ctx._source.views += 8'}"));
+
+        assertThat(home.getLastSource()).isEqualTo("{'price':300,'views':10}");
+        assertThat(home.sourceReadCount).isZero();
+    }
+
+    /** Under the previous cluster version, every update merges the whole source. The writes of a bulk conflict in the serial step. */
+    @Test
+    void matchesTheResultsOfMergingWholeSources() {
+        SimulatedHome reference = new SimulatedHome(1, Map.of("limits.max_document_bytes", "1kb"), ClusterVersion.V0_3);
+        reference.createIndex(INDEX_NAME, DEFINITION.formatted("float"));
+        Random random = new Random(1);
+        for (int step = 0; step < 600; step++) {
+            WriteOperation[] writes = Stream.generate(() -> createRandomWrite(random))
+                    .limit(1 + random.nextInt(step % 10 == 0 ? 200 : 6))
+                    .toArray(WriteOperation[]::new);
+            home.maxStoreDelayMs = step % 100 < 50 ? 1 : 50;
+            assertThat(describeResults(home.write(writes))).isEqualTo(describeResults(reference.write(writes)));
+        }
+
+        assertThat(listSources(home)).isEqualTo(listSources(reference));
+        assertThat(home.listCommittedRecords())
+                .filteredOn(DocumentRecord.Update.class::isInstance)
+                .hasSizeGreaterThan(1_500);
+    }
+
+    private static WriteOperation createRandomWrite(Random random) {
+        String id = "id" + random.nextInt(4);
+        String field = selectRandomly(random, "price", "views", "note");
+        String value = random.nextBoolean()
+                ? Integer.toString(random.nextInt(3))
+                : selectRandomly(
+                        random,
+                        "1.0",
+                        "1.00",
+                        "'2'",
+                        "'x'",
+                        "'é'",
+                        "null",
+                        "true",
+                        "[1]",
+                        "9223372036854775807",
+                        "1." + "1".repeat(61),
+                        "1e99");
+        String extra = selectRandomly(
+                random,
+                "",
+                "",
+                ",'views.x':1",
+                ",'note.x':{}",
+                ",'text':'" + "x".repeat(780 + random.nextInt(200)) + "'");
+        return switch (random.nextInt(12)) {
+            case 0, 1 -> createIndexWrite(id, "{'price':1,'note':1, 'views':" + random.nextInt(3) + extra + "}");
+            case 2, 3 ->
+                createUpdate(id, "{'doc':{'" + field + "':" + value + "},'detect_noop':" + random.nextBoolean() + "}");
+            case 4 -> createUpdate(id, "{'doc':{'price':" + value + ",'views':1}}");
+            case 5, 6 ->
+                createUpdate(
+                        id,
+                        "{'script':{'source':'ctx._source." + field + selectRandomly(random, "=", "-=")
+                                + "params.v; ctx._source.views++','params':{'v':" + value + "}}}");
+            default -> createUpdate(id, "{'script':'ctx._source." + field + "++'}");
+        };
+    }
+
+    private static String selectRandomly(Random random, String... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    private static List<String> describeResults(List<WriteResult> results) {
+        return results.stream()
+                .map(result -> result.outcome() + " " + result.version() + " " + result.error())
+                .toList();
+    }
+
+    private static List<String> listSources(SimulatedHome simulatedHome) {
+        return simulatedHome.listFullStateRecords().stream()
+                .filter(DocumentRecord.Put.class::isInstance)
+                .map(record -> new String(((DocumentRecord.Put) record).source(), ISO_8859_1))
+                .toList();
     }
 
     private String updateDocument(String patch) {

@@ -104,7 +104,6 @@ class FlowControlTest {
         maxLatencyMs = 0;
         savedCount = 0;
         runLoad(0, 3);
-        System.out.println("## " + maxLagMs + " " + maxLatencyMs + " " + savedCount / 3 + " " + indexLatenciesMs);
 
         assertThat(refusedIndexCount).isZero();
         assertThat(maxLatencyMs).isLessThan(1_000);

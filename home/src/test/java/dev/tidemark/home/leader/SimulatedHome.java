@@ -89,6 +89,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     long followerTickSeqNo;
 
     long unusedSeqNo;
+    int sourceReadCount;
 
     /** While true, every lookup fails. */
     boolean storeFailed;
@@ -400,6 +401,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
 
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
+        sourceReadCount += withSource ? 1 : 0;
         if (storeFailed) {
             throw ApiException.unavailable("the store has failed");
         }
