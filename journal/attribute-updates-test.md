@@ -40,7 +40,7 @@ In the first run, one search returned the fields that a rebuild was hiding, 41 s
 went on without checking it. So the search probably preceded the cutover, but its generation was not logged, and the next read was already filtered.
 
 With the wait corrected, the step passed. In 47 more such cutovers of small indexes under increments, none of 8,103 responses had the hidden field at the new generation.
-Three had it at the old one, up to 49 ms after the other region's cutover, which is within the replication lag.
+Three had it at the old one, up to 49 ms after the other region's cutover, which is within the replication lag. That is [bug 540](bugs/540-hidden-field-outlasts-first-cutover.md).
 
 ## Not tested
 

@@ -695,3 +695,7 @@ A further independent model read these changes since `e793b852`, and ran nothing
 | `ClusterConfigTest`, `MembershipTest` | As strict for the new rule. A log node outside home is now valid, and its refusal under cluster version 0.3 is still asserted. The changed configuration row now expects the same error as the row above it. |
 | `RandomShards`, and the memory assertions of `ExecutorEquivalenceTest` | As strict: the limit, use and release are asserted for the one remaining budget. |
 | `ShardEquivalenceTest`, `ExhaustiveSearch` | New coverage. The rule for `brand` serves the assertion that every access method is used, and relaxes no comparison. **Metrics omit the sum,** which a tolerance would allow comparing. Expected sources and buckets come from the product's executor without access paths. |
+
+## With bug 540, not yet read by a second reader
+
+Three tests of `RebuildTest` whose rebuild hides a field send two more reports, because that cutover now has two steps. Their assertions are unchanged, and one is added.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +131,7 @@ public record IndexMetadata(
         return isRollbackGeneration(target.number()) ? target : getNewestActiveGeneration();
     }
 
-    /** Returns the generation to which {@code region} has yet to switch, unless that awaits an operator or can be aborted. */
+    /** Returns the generation to which {@code region} has yet to switch, if its {@code _source} filter already applies there. */
     public Optional<Generation> findPendingGeneration(String region) {
         if (rebuild == null || generations.size() == 1) {
             return Optional.empty();
@@ -138,8 +139,11 @@ public record IndexMetadata(
         Optional<Generation> released = rebuild.allowsCutover(region)
                 ? Optional.of(getCurrentGeneration())
                 : Optional.ofNullable(rebuild.missedGenerations().get(region)).flatMap(this::findGeneration);
-        return released.filter(generation ->
-                generation.publicNumber() > getActiveGeneration(region).publicNumber());
+        Optional<Generation> announced = Optional.of(getTargetGeneration())
+                .filter(_ -> rebuild.sourceFilterSeqNo() > 0 && rebuild.allowsCutover(region));
+        Predicate<Generation> isNewer = generation ->
+                generation.publicNumber() > getActiveGeneration(region).publicNumber();
+        return released.filter(isNewer).or(() -> announced.filter(isNewer));
     }
 
     /** Returns the generation that regions keep current after their cutover, for a rollback. */

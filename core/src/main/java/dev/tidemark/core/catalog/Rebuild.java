@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param rollbackSeqNo if this is a rollback, whose target existed before, its catalog record; otherwise 0
  * @param missedGenerations by region: the number of an earlier target, for which the region was released while it was
  *     unreachable, and to which it switches first
+ * @param sourceFilterSeqNo the catalog record from which the released regions also apply the target's {@code _source} filter, although none
+ *     may have switched; otherwise 0
  */
 public record Rebuild(
         int generation,
@@ -30,13 +32,38 @@ public record Rebuild(
         List<String> heldRegions,
         @Nullable Fallback fallback,
         long rollbackSeqNo,
-        Map<String, Integer> missedGenerations) {
+        Map<String, Integer> missedGenerations,
+        long sourceFilterSeqNo) {
 
     public Rebuild {
         // A catalog of format version 2 lacks the component.
         heldRegions = Objects.requireNonNullElse(heldRegions, List.of());
         // A catalog of release 0.2.0 lacks the component.
         missedGenerations = Objects.requireNonNullElse(missedGenerations, Map.of());
+    }
+
+    /** Creates a rebuild whose {@code _source} filter has not taken effect early. */
+    public Rebuild(
+            int generation,
+            State state,
+            boolean manualCutover,
+            List<String> cutoverRegions,
+            @Nullable String error,
+            List<String> heldRegions,
+            @Nullable Fallback fallback,
+            long rollbackSeqNo,
+            Map<String, Integer> missedGenerations) {
+        this(
+                generation,
+                state,
+                manualCutover,
+                cutoverRegions,
+                error,
+                heldRegions,
+                fallback,
+                rollbackSeqNo,
+                missedGenerations,
+                0);
     }
 
     /**
@@ -69,7 +96,22 @@ public record Rebuild(
                 heldRegions,
                 newFallback,
                 rollbackSeqNo,
-                missedGenerations);
+                missedGenerations,
+                sourceFilterSeqNo);
+    }
+
+    public Rebuild withSourceFilterSeqNo(long seqNo) {
+        return new Rebuild(
+                generation,
+                state,
+                manualCutover,
+                cutoverRegions,
+                error,
+                heldRegions,
+                fallback,
+                rollbackSeqNo,
+                missedGenerations,
+                seqNo);
     }
 
     public Rebuild withMissedGenerations(Map<String, Integer> newMissedGenerations) {
@@ -82,7 +124,8 @@ public record Rebuild(
                 heldRegions,
                 fallback,
                 rollbackSeqNo,
-                newMissedGenerations);
+                newMissedGenerations,
+                sourceFilterSeqNo);
     }
 
     /** Returns this rebuild with the new {@code region} released exactly if {@code templateRegion} is. */
@@ -101,7 +144,8 @@ public record Rebuild(
                 adder.apply(heldRegions),
                 fallback,
                 rollbackSeqNo,
-                newMissedGenerations);
+                newMissedGenerations,
+                sourceFilterSeqNo);
     }
 
     /** Returns whether {@code region} may switch to the target generation of the index once it is ready. */
@@ -129,7 +173,8 @@ public record Rebuild(
                         .toList(),
                 fallback,
                 rollbackSeqNo,
-                newMissedGenerations);
+                newMissedGenerations,
+                sourceFilterSeqNo);
     }
 
     /** A rebuild stays {@code STARTED} after its cutovers; the active generations show those. */

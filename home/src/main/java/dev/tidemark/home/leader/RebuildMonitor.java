@@ -102,13 +102,22 @@ final class RebuildMonitor {
                     .map(error -> editor.failRebuild(index, error))
                     .orElse(catalog);
             if (next.seqNo() == catalog.seqNo() && build.ready) {
-                next = editor.cutOverRegion(index, status.region());
+                next = planCutover(editor, index, status.region());
             }
             if (next.seqNo() != catalog.seqNo()) {
                 return next;
             }
         }
         return releaseExpiredGeneration(editor);
+    }
+
+    private Catalog planCutover(CatalogEditor editor, IndexMetadata index, String region) {
+        Catalog next = editor.cutOverRegion(index, region);
+        return next.seqNo() == editor.catalog().seqNo() || !buildsTarget(index, region)
+                ? next
+                : new SourceFilterBarrier(regions)
+                        .planDelay(editor, index, region)
+                        .orElse(next);
     }
 
     private static boolean buildsTarget(IndexMetadata index, String region) {

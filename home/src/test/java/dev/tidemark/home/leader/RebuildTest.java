@@ -500,8 +500,7 @@ class RebuildTest {
     @ValueSource(booleans = {false, true})
     void requiresAConfirmationForARollbackThatExposesHiddenFields(boolean singleRegion) {
         Generation previous = getIndex().getTargetGeneration();
-        beginRebuild("{'keep_previous':'1h','mappings':{'_source':{'excludes':['seller_email']}}}");
-        List.of("us", "eu").forEach(this::reportReady);
+        beginRebuild("{'keep_previous':'1h','mappings':{'_source':{'excludes':['seller_email']}}}"); List.of("us", "eu", "us", "eu").forEach(this::reportReady);
         reportGeneration("eu", previous, (shard, _) -> createCurrentReplica(shard));
 
         assertFailure(
@@ -524,8 +523,7 @@ class RebuildTest {
                  'settings':{'analysis':{'normalizer':{'masked':{'char_filter':['mask']}},
                    'char_filter':{'mask':{'type':'pattern_replace','pattern':'PATTERN'}}}}}""";
         for (String pattern : List.of(" ", "^[^@]+")) {
-            beginRebuild(definition.replace("PATTERN", pattern));
-            List.of("us", "eu").forEach(this::reportReady);
+            beginRebuild(definition.replace("PATTERN", pattern)); List.of("us", "eu", "us", "eu").forEach(this::reportReady);
         }
 
         assertFailure(new RollBackRebuildRequest(INDEX_NAME), 400);
@@ -542,10 +540,48 @@ class RebuildTest {
                 "{'mappings':{'dynamic':'strict','_source':{'excludes':['phone']},'properties':{'phone':{'type':'keyword'}}}}");
         WriteOperation write = Writes.createIndexWrite("a", "{'phone':'1'}");
 
-        reportReady("us");
+reportReady("us");
+reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 0, null));
+reportReady("us");
+assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 3, "eu", 2));
         assertThat(home.write(write).getFirst().getHttpStatus()).isEqualTo(400);
         reportReady("eu");
         assertThat(home.write(write).getFirst().getHttpStatus()).isEqualTo(201);
+    }
+
+    @Test
+    void hidesAFieldInEveryConnectedRegionBeforeTheFirstCutover() {
+        Generation target = beginRebuild("{'mappings':{'_source':{'excludes':['cost']}}}");
+        reportRegion("us", (shard, _) -> createBackfillingReplica(shard, 0, null));
+        assertThat(getIndex().findPendingGeneration("us")).isEmpty();
+
+        List.of("eu", "eu").forEach(this::reportReady);
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 1));
+        assertThat(getIndex().findPendingGeneration("us")).contains(target);
+
+        reportRegion("us", (shard, _) -> createBackfillingReplica(shard, 0, null));
+        reportReady("eu");
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 2));
+    }
+
+    @Test
+    void hidesAFieldWithoutWaitingForARegionThatIsCutOff() {
+        beginRebuild("{'mappings':{'_source':{'excludes':['cost']}}}");
+        home.simulation.runFor(Duration.ofSeconds(10));
+
+        List.of("eu", "eu").forEach(this::reportReady);
+
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 2));
+    }
+
+    @Test
+    void returnsAFieldAgainIfTheRebuildThatHidesItIsAborted() {
+        beginRebuild("{'mappings':{'_source':{'excludes':['cost']}}}");
+        reportReady("eu");
+
+        home.call(new AbortRebuildRequest(INDEX_NAME));
+
+        assertThat(getIndex().findPendingGeneration("us")).isEmpty();
     }
 
     @Test
