@@ -66,6 +66,10 @@ public final class Sequencer {
                             + Proposer.MAX_RECORD_BYTES + " bytes; send it in another request")
                     .toError());
 
+    private static final WriteResult MISSING_SOURCE_RESULT = WriteResult.ofFailure(
+            ApiException.rejected("the document store does not show the document's source yet; retry with backoff")
+                    .toError());
+
     /** Operations that are prepared together; {@code prepared} is null while a worker has them. */
     private static final class Slice {
         final Deque<Item> items;
@@ -79,6 +83,10 @@ public final class Sequencer {
 
         /** The store's position when the slice was submitted; the worker's lookups see at least this. */
         long readableSeqNo;
+
+        /** The last item that was prepared again for its source. */
+        @Nullable
+        Item repeatedItem;
 
         Slice(Share share, Deque<Item> items) {
             this.share = share;
@@ -308,7 +316,12 @@ public final class Sequencer {
         }
         switch (resolution) {
             case Resolution.Unchanged(WriteResult result) -> completeItem(item, result);
+            // No record precedes the second attempt, so it fails only on a ShadowLeader, whose store follows another
+            // log.
+            case Resolution.SourceRequired _
+            when item.equals(slice.repeatedItem) -> completeItem(item, MISSING_SOURCE_RESULT);
             case Resolution.SourceRequired _ -> {
+                slice.repeatedItem = item;
                 slice.items.addFirst(item);
                 prepareSlice(slice);
             }

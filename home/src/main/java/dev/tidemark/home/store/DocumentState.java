@@ -67,7 +67,8 @@ public record DocumentState(
                 || earlier == null
                 || earlier.source == null
                 || earlier.seqNo > seqNo
-                || earlier.seqNo < attributes.contentSeqNo()) {
+                || earlier.attributes == null
+                || earlier.attributes.contentSeqNo() != attributes.contentSeqNo()) {
             return this;
         }
         return new DocumentState(

@@ -33,10 +33,7 @@ record AttributeEdit(List<Statement> statements, boolean detectsEqualValues) {
     }
 
     private static boolean isShortAsciiScalar(byte[] literal) {
-        if (literal.length > MAX_LITERAL_BYTES
-                || literal[0] == '{'
-                || literal[0] == '['
-                || literal[0] == 'n') {
+        if (literal.length > MAX_LITERAL_BYTES || literal[0] == '{' || literal[0] == '[' || literal[0] == 'n') {
             return false;
         }
         return IndexRules.isAscii(literal);

@@ -18,6 +18,7 @@ import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.AttributeState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
@@ -26,11 +27,13 @@ import dev.tidemark.protocol.home.WriteResult;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ShadowLeaderTest {
     private static final byte[] SOURCE = ("{\"text\":\"" + "x".repeat(300) + "\",\"price\":10}").getBytes(UTF_8);
 
     @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void repeatsEachKindOfWriteAgainstAStoreThatIsAhead() {
         Catalog empty =
                 Catalog.create(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
@@ -41,8 +44,10 @@ class ShadowLeaderTest {
                 new DocumentRecord.Put(5, 3, "new", 1, SOURCE),
                 new DocumentRecord.Update(6, 3, "incremented", 2, ExternalVersion.NONE, 2, patch),
                 new DocumentRecord.Update(7, 3, "updated", 2, ExternalVersion.NONE, 2, patch),
-                new DocumentRecord.Delete(8, 3, "deleted", 2)));
-        AppliedState applied = new AppliedState(new LogPosition(4, 9), 8, new Tick(4, 1, 3), catalog);
+                new DocumentRecord.Delete(8, 3, "deleted", 2),
+                new DocumentRecord.Update(9, 3, "replaced", 2, ExternalVersion.NONE, 2, patch),
+                new DocumentRecord.Put(10, 3, "replaced", 3, SOURCE)));
+        AppliedState applied = new AppliedState(new LogPosition(4, 9), 10, new Tick(4, 1, 3), catalog);
         LogEntry entry = new LogEntry(5, 3, batch, Map.of(), List.of());
 
         try (ShadowLeader shadow = new ShadowLeader(new AdvancedStore())) {
@@ -52,7 +57,9 @@ class ShadowLeaderTest {
                             WriteResult.Outcome.CREATED,
                             WriteResult.Outcome.UPDATED,
                             WriteResult.Outcome.UPDATED,
-                            WriteResult.Outcome.DELETED);
+                            WriteResult.Outcome.DELETED,
+                            WriteResult.Outcome.UPDATED,
+                            WriteResult.Outcome.FAILED);
         }
     }
 
@@ -64,6 +71,25 @@ class ShadowLeaderTest {
 
         @Override
         public DocumentState readDocument(DocumentKey key, boolean withSource) {
+            if (key.id().equals("replaced")) {
+                // The real leader replaces this document between the two lookups.
+                var patch = new AttributePatch(List.of(new AttributeValue("price", 1, "9".getBytes(UTF_8))));
+                return withSource
+                        ? new DocumentState(
+                                DocumentState.Kind.LIVE,
+                                1000,
+                                9,
+                                ExternalVersion.NONE,
+                                "{}".getBytes(UTF_8),
+                                AttributeState.ofPut(1000))
+                        : new DocumentState(
+                                DocumentState.Kind.LIVE,
+                                900,
+                                8,
+                                ExternalVersion.NONE,
+                                null,
+                                new AttributeState(2, patch));
+            }
             return key.id().equals("new")
                     ? DocumentState.ABSENT
                     : new DocumentState(DocumentState.Kind.LIVE, 1000, 9, ExternalVersion.NONE, SOURCE, null);
