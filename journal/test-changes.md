@@ -699,3 +699,13 @@ A further independent model read these changes since `e793b852`, and ran nothing
 ## With bug 540, not yet read by a second reader
 
 Three tests of `RebuildTest` whose rebuild hides a field send two more reports, because that cutover now has two steps. Their assertions are unchanged, and one is added.
+
+## Changes of a definition without a rebuild
+
+These await a second reader.
+
+| test | change |
+| --- | --- |
+| `SequencerTest.validatesAgainAfterCatalogChange` | It took the first catalog after the creation for the deletion. A catalog of written paths now precedes that, so it looks for the catalog that lacks the index. The assertion is the same. |
+| The simulation | One seed in four also adds fields about once a second, and every read checks its layout. The catalogs of written paths change the schedule of every seed. |
+| The audit | It also runs consumers of the change feed, and changes synonyms every 3 s. No earlier request is rarer. |

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The change feed and its command, on real processes. The audit covers faults and several regions. */
+/** The change feed with its command, and changes of a definition without a rebuild, on real processes. The audit covers faults and several regions. */
 class ChangeFeedIT {
     private static TestCluster cluster;
 
@@ -144,6 +144,48 @@ class ChangeFeedIT {
                 .hasLineCount(1)
                 .contains("\"op\":\"delete\"");
         assertThat(ToolCommandsIT.runCommand(0, command, cursorOption)).isEmpty();
+    }
+
+    @Test
+    void changesSynonymsAndAddsFieldsWithoutARebuild() throws IOException {
+        cluster.createIndex("sofas", """
+   {"settings": {"number_of_shards": 1, "analysis": {"filter": {"synonyms": {"type": "synonym_graph", "synonyms": ["a, b"]}},
+     "analyzer": {"default_search": {"tokenizer": "standard", "filter": ["synonyms"]}}}},
+    "mappings": {"properties": {"title": {"type": "text"}}}}""");
+        execute("PUT /sofas/_doc/1?refresh=true", "{'title':'sofa','color':'red'}");
+        String pointId = execute("POST /sofas/_search/point_in_time?keep_alive=5m", "")
+                .required("pit_id")
+                .asString();
+        execute("POST /sofas/_rebuild", "{'cutover':'manual'}");
+
+        execute("PUT /sofas/_settings", "{'index.analysis.filter.synonyms.synonyms':['couch, sofa']}");
+        execute(
+                "PUT /sofas/_mapping",
+                "{'_meta':{'owner':'a'},'properties':{'note':{'type':'text','analyzer':'english'}}}");
+        execute("PUT /sofas/_doc/2?refresh=true", "{'note':'two couches'}");
+
+        String query = "'query':{'multi_match':{'query':'couch','fields':['title','not*']}}";
+        JsonNode response = execute("POST /sofas/_search", "{" + query + "}");
+        assertThat(response.at("/_replication/generation").asInt()).isEqualTo(1);
+        assertThat(response.at("/hits/hits")).hasSize(2);
+        assertThat(execute("POST /_search", "{" + query + ",'pit':{'id':'" + pointId + "'}}")
+                        .at("/hits/hits"))
+                .isEmpty();
+
+        execute("POST /sofas/_rebuild/_cutover", "");
+        TestCluster.waitFor("the cutover")
+                .until(() -> execute("GET /sofas/_count", "")
+                                .at("/_replication/generation")
+                                .asInt()
+                        == 2);
+        assertThat(execute("POST /sofas/_search", "{" + query + "}").at("/hits/hits"))
+                .hasSize(2);
+
+        execute("DELETE /sofas/_rebuild/_previous", "");
+        execute("PUT /sofas/_mapping", "{'properties':{'color':{'type':'keyword'}}}");
+        assertThat(execute("POST /sofas/_search", "{'query':{'term':{'color':'red'}}}")
+                        .at("/hits/hits"))
+                .hasSize(1);
     }
 
     private static void checkExpired(String requestLine) throws IOException {

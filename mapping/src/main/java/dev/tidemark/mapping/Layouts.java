@@ -24,6 +24,7 @@ public final class Layouts {
     /** OpenSearch's settings that cannot change an answer. They are accepted, and not stored. */
     private static final Pattern IGNORED_SETTINGS = Pattern.compile(
             "refresh_interval|number_of_routing_shards|priority"
+                    + "|analysis\\.filter\\.[^.]+\\.updateable"
                     + "|max_(ngram_diff|shingle_diff|result_window)|mapping\\.\\w+\\.limit|write\\.wait_for_active_shards"
                     + "|(translog|merge|store|unassigned|soft_deletes|search\\.idle)\\..+|(queries|requests)\\.cache\\.enabled?"
                     + "|(search|indexing)\\.slowlog\\..+|uuid|creation_date|provided_name|version\\.created|replication\\.type");
@@ -94,9 +95,10 @@ public final class Layouts {
         }
         DeletedIdPolicy.readPolicy(reader);
         DeletedRetention.readRetention(reader);
+        reader.listProperties("analysis");
         if (root.isEmpty() || !reader.listUnreadKeys().isEmpty()) {
             throw ApiException.illegalArgument(
-                    "expected [index.number_of_replicas], [index.deleted_retention], [index.allow_recreate] or "
+                    "expected [index.analysis], [index.number_of_replicas], [index.deleted_retention], [index.allow_recreate] or "
                             + "[index.skip_writes_to_deleted], got " + reader.listUnreadKeys()
                             + "; other settings change only by a rebuild: POST /{index}/_rebuild");
         }
@@ -114,6 +116,22 @@ public final class Layouts {
                 settings.toString(),
                 layout.mappingsJson(),
                 layout.indexingVersion());
+    }
+
+    /** Applies changes of {@code analysis} from {@link #parseSettingChanges}. A component without a {@code type} keeps its other parameters. */
+    static Layout updateDefinition(
+            Layout layout, JsonNode analysisChanges, ObjectNode mappings, Settings clusterSettings) {
+        JsonNode existing = parseObject(layout.settingsJson()).path("analysis");
+        ObjectNode body = Json.MAPPER.createObjectNode().set("mappings", mappings);
+        if (analysisChanges.deepCopy() instanceof ObjectNode analysis) {
+            analysis.forEachEntry((kind, components) -> components.forEachEntry((name, component) -> {
+                if (component instanceof ObjectNode parameters && !parameters.has("type")) {
+                    existing.path(kind).path(name).forEachEntry(parameters::putIfAbsent);
+                }
+            }));
+            body.putObject("settings").set("analysis", analysis);
+        }
+        return parseLayout(body, layout, clusterSettings, layout.indexingVersion());
     }
 
     private static int readReplicaCount(JsonObjectReader reader, Settings clusterSettings) {

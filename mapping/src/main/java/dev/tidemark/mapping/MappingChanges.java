@@ -61,6 +61,9 @@ public final class MappingChanges {
     }
 
     private static void mergeDefinition(String path, ObjectNode existing, ObjectNode added) {
+        if (!path.isEmpty() && added.has("search_analyzer")) {
+            existing.set("search_analyzer", added.get("search_analyzer"));
+        }
         List<String> changeableKeys = List.of("properties", "fields", "dynamic");
         ObjectNode before = Json.MAPPER
                 .createObjectNode()

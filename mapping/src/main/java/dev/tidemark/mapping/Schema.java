@@ -58,6 +58,7 @@ public final class Schema {
     private static final SchemaCache CACHE = new SchemaCache();
 
     private final int indexingVersion;
+    private final String definitionDigest;
     private final Analyzers analyzers;
     private final RootMapping root;
 
@@ -77,6 +78,7 @@ public final class Schema {
 
     Schema(Layout layout) {
         indexingVersion = layout.indexingVersion();
+        definitionDigest = layout.computeDefinitionDigest();
         ObjectNode settings = Layouts.parseObject(layout.settingsJson());
         try {
             analyzers = new Analyzers(
@@ -114,6 +116,7 @@ public final class Schema {
     private Schema(Schema original, Consumer<String> nameCheck) {
         this.nameCheck = nameCheck;
         indexingVersion = original.indexingVersion;
+        definitionDigest = original.definitionDigest;
         analyzers = original.analyzers;
         root = original.root;
         objects = original.objects;
@@ -167,11 +170,12 @@ public final class Schema {
     /** Checks that {@code source} is one UTF-8 JSON object that fits the mapping, and is within the limits of a new document. */
     public void validateSource(String id, byte[] source, int maxDepth) {
         checkLimits(id, source);
-        checkMembers(id, source, maxDepth, true);
+        checkMembers(id, source, maxDepth, true, _ -> {});
     }
 
     /** Checks that {@code source} fits the mapping. It, or a document that contains it, must have passed {@link #checkLimits}. */
-    public void checkMembers(String id, byte[] source, int maxDepth, boolean enforcesStrict) {
+    public void checkMembers(
+            String id, byte[] source, int maxDepth, boolean enforcesStrict, Consumer<String> onUnmappedPath) {
         AnalysisBudget.callUnlimited(0, () -> {
             SourceParser.parseSource(
                     root,
@@ -179,7 +183,8 @@ public final class Schema {
                     source,
                     maxDepth,
                     null,
-                    enforcesStrict ? SourceParser.ENFORCE_STRICT : SourceParser.IGNORE_STRICT);
+                    enforcesStrict ? SourceParser.ENFORCE_STRICT : SourceParser.IGNORE_STRICT,
+                    onUnmappedPath);
             return true;
         });
     }
@@ -270,7 +275,7 @@ public final class Schema {
         try {
             if (hasUnindexedDocuments) {
                 checkCounts(put.id(), put.source(), TokenCounter.MAX_TOKEN_COUNT, Long.MAX_VALUE, 0, error -> error);
-                checkMembers(put.id(), put.source(), Integer.MAX_VALUE, true);
+                checkMembers(put.id(), put.source(), Integer.MAX_VALUE, true, _ -> {});
             } else {
                 checkSavedCounts(put.id(), put.source(), Long.MAX_VALUE, error -> error);
             }
@@ -399,6 +404,11 @@ public final class Schema {
     /** Returns the analyzer for an {@code IndexWriter}. It is shared, so the caller does not close it. */
     public Analyzer getAnalyzer() {
         return analyzer;
+    }
+
+    /** Returns {@link Layout#computeDefinitionDigest}. A cache that is keyed by the text of a query needs it, because analyzers change within a generation. */
+    public String getDefinitionDigest() {
+        return definitionDigest;
     }
 
     public Analyzers getAnalyzers() {
@@ -557,6 +567,18 @@ public final class Schema {
             }
         }
         return null;
+    }
+
+    /** Returns the paths at or below which a document of this schema may have keys that {@code next} does not map, and that {@link #checkMembers} has not reported. */
+    public List<String> listUnreportedPaths(Schema next) {
+        return !root.object().enabled()
+                ? List.of("")
+                : mappingsByPath.values().stream()
+                        .filter(mapping -> mapping instanceof ObjectMapping object
+                                ? !object.enabled() || !(next.findMapping(object.name()) instanceof ObjectMapping)
+                                : !(next.findMapping(mapping.getName()) instanceof FieldMapping))
+                        .map(Mapping::getName)
+                        .toList();
     }
 
     /** Returns the empty prefix, and the path of each mapping that takes JSON objects, followed by a dot. */

@@ -44,6 +44,7 @@ final class SourceParser {
     private final int sourceLength;
     private final int maxDepth;
     private final @Nullable Consumer<IndexableField> document;
+    private final @Nullable Consumer<String> onUnmappedPath;
     private boolean hasUnmappedName;
 
     private SourceParser(
@@ -53,7 +54,9 @@ final class SourceParser {
             int sourceLength,
             int maxDepth,
             @Nullable Consumer<IndexableField> document,
-            Consumer<ApiException> onStrictViolation) {
+            Consumer<ApiException> onStrictViolation,
+            @Nullable Consumer<String> onUnmappedPath) {
+        this.onUnmappedPath = onUnmappedPath;
         this.onStrictViolation = onStrictViolation;
         this.sourceLength = sourceLength;
         this.templates = templates;
@@ -88,6 +91,18 @@ final class SourceParser {
             int maxDepth,
             @Nullable Consumer<IndexableField> document,
             Consumer<ApiException> onStrictViolation) {
+        parseSource(root, id, source, maxDepth, document, onStrictViolation, null);
+    }
+
+    /** {@code onUnmappedPath} receives the path of each key that an enabled object does not map, up to its first unmapped name. */
+    static void parseSource(
+            RootMapping root,
+            String id,
+            byte[] source,
+            int maxDepth,
+            @Nullable Consumer<IndexableField> document,
+            Consumer<ApiException> onStrictViolation,
+            @Nullable Consumer<String> onUnmappedPath) {
         if (document == null && !isValidUtf8(source)) {
             throw createError(id, "the source is not valid UTF-8");
         }
@@ -96,7 +111,14 @@ final class SourceParser {
                 throw createError(id, "the source is not a JSON object");
             }
             SourceParser pass = new SourceParser(
-                    root.copyingTemplates(), id, parser, source.length, maxDepth, document, onStrictViolation);
+                    root.copyingTemplates(),
+                    id,
+                    parser,
+                    source.length,
+                    maxDepth,
+                    document,
+                    onStrictViolation,
+                    onUnmappedPath);
             pass.parseValue(root.object());
             if (parser.nextToken() != null) {
                 throw createError(id, "the source has content after its JSON object");
@@ -197,6 +219,9 @@ final class SourceParser {
                     Schema.STRICT_ERROR_TYPE,
                     "mapping set to strict, dynamic introduction of [" + path[0] + "] within ["
                             + (object.name().isEmpty() ? "_doc" : object.name()) + "] is not allowed"));
+        }
+        if (onUnmappedPath != null) {
+            onUnmappedPath.accept(object.name().isEmpty() ? path[0] : object.name() + "." + path[0]);
         }
         hasUnmappedName |= object.dynamic() == Dynamic.UNSPECIFIED;
         return object.dynamic() == Dynamic.TRUE ? findUnmappedField(object, name) : null;

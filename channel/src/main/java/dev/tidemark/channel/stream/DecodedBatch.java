@@ -33,9 +33,11 @@ record DecodedBatch(Batch batch, List<LogRecord> records, long[] hashes, long he
         return new DecodedBatch(batch, records, hashes, heapBytes);
     }
 
-    /** A shard needs only the history of a catalog, and the index definitions can have megabytes. */
+    /** A shard needs little of a catalog, and the index definitions can have megabytes. */
     private static LogRecord removeIndexes(LogRecord record) {
-        return record instanceof CatalogRecord(Catalog catalog) ? new CatalogRecord(catalog.withoutIndexes()) : record;
+        return record instanceof CatalogRecord(Catalog catalog)
+                ? new CatalogRecord(catalog.withoutDefinitions())
+                : record;
     }
 
     static long estimateBytes(LogRecord record) {

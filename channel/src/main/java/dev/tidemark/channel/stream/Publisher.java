@@ -236,7 +236,7 @@ public final class Publisher implements AutoCloseable {
         Checkpoint checkpoint = start.checkpoint();
         return new StartPoint(
                 start.afterSeqNo(),
-                new Checkpoint(checkpoint.tick(), checkpoint.catalog().withoutIndexes()));
+                new Checkpoint(checkpoint.tick(), checkpoint.catalog().withoutDefinitions()));
     }
 
     private void serveSubscriptions() {

@@ -6,6 +6,7 @@ import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -180,8 +181,13 @@ public record Catalog(
                 newKnownLossSeqNo);
     }
 
-    public Catalog withoutIndexes() {
-        return withIndexes(List.of()).withDeletedIndexes(List.of());
+    /** Returns what a shard's stream carries: of the indexes, only those whose definition this record changes, without their generations. */
+    public Catalog withoutDefinitions() {
+        return withIndexes(indexes.stream()
+                        .filter(index -> index.changes().definitionSeqNo() == seqNo)
+                        .map(index -> index.withGenerations(List.of(), Map.of(), null))
+                        .toList())
+                .withDeletedIndexes(List.of());
     }
 
     /** Returns the catalog at {@code newSeqNo}, in which {@code replacement} replaces the index with its id. */
@@ -201,6 +207,13 @@ public record Catalog(
 
     public Optional<IndexMetadata> findIndex(long id) {
         return indexes.stream().filter(index -> index.id() == id).findFirst();
+    }
+
+    /** Returns {@link ChangePositions#definitionSeqNo} of an index, or 0 if this catalog lacks it. */
+    public long getDefinitionSeqNo(long indexId) {
+        return findIndex(indexId)
+                .map(index -> index.changes().definitionSeqNo())
+                .orElse(0L);
     }
 
     public Optional<DeletedIndex> findDeletedIndex(long id) {

@@ -1,5 +1,8 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
@@ -12,13 +15,17 @@ import java.util.TreeMap;
  * @param seqNosByAlias the last addition or removal of each alias
  * @param evictedAliasSeqNo an upper bound for every alias that {@code seqNosByAlias} lacks
  * @param writeSeqNoBound every write after this position is a row of an export; 0 if no such position is known
+ * @param definitionSeqNo the last change of the mappings or the analysis without a rebuild, or 0
  */
 public record ChangePositions(
         Map<String, Long> seqNosByAlias,
         long evictedAliasSeqNo,
         Map<String, Long> seqNosBySetting,
-        long writeSeqNoBound) {
-    public static final ChangePositions NONE = new ChangePositions(Map.of(), 0, Map.of(), 0);
+        long writeSeqNoBound,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long definitionSeqNo) {
+    public static final ChangePositions NONE = new ChangePositions(Map.of(), 0, Map.of(), 0, 0);
 
     private static final int MAX_ALIAS_COUNT = 128;
 
@@ -37,16 +44,24 @@ public record ChangePositions(
             evictedSeqNo = Collections.min(seqNos.values());
             seqNos.values().remove(evictedSeqNo);
         }
-        return new ChangePositions(seqNos, evictedSeqNo, seqNosBySetting, writeSeqNoBound);
+        return new ChangePositions(seqNos, evictedSeqNo, seqNosBySetting, writeSeqNoBound, definitionSeqNo);
     }
 
     public ChangePositions recordSettings(Collection<String> settings, long seqNo) {
         return new ChangePositions(
-                seqNosByAlias, evictedAliasSeqNo, putSeqNos(seqNosBySetting, settings, seqNo), writeSeqNoBound);
+                seqNosByAlias,
+                evictedAliasSeqNo,
+                putSeqNos(seqNosBySetting, settings, seqNo),
+                writeSeqNoBound,
+                definitionSeqNo);
     }
 
     public ChangePositions withWriteSeqNoBound(long seqNo) {
-        return new ChangePositions(seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, seqNo);
+        return new ChangePositions(seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, seqNo, definitionSeqNo);
+    }
+
+    public ChangePositions recordDefinition(long seqNo) {
+        return new ChangePositions(seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, writeSeqNoBound, seqNo);
     }
 
     private static Map<String, Long> putSeqNos(Map<String, Long> original, Collection<String> names, long seqNo) {

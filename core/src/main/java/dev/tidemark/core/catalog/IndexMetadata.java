@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param activeGenerations by region: the generation that answers reads
  * @param aliases further names of the index, sorted
  * @param restoreSeqNo the catalog record that last restored it after a deletion, or 0
+ * @param writtenPaths everything, unless the index was created under cluster version 0.4
  */
 public record IndexMetadata(
         long id,
@@ -27,12 +28,15 @@ public record IndexMetadata(
         @Nullable Rebuild rebuild,
         List<String> aliases,
         ChangePositions changes,
-        long restoreSeqNo) {
+        long restoreSeqNo,
+        WrittenPaths writtenPaths) {
     public IndexMetadata {
         // A catalog of format version 2 lacks the component.
         aliases = Objects.requireNonNullElse(aliases, List.of());
         // A catalog of release 0.2.0 lacks the component.
         changes = Objects.requireNonNullElse(changes, ChangePositions.NONE);
+        // A catalog of release 0.3.0 lacks the component.
+        writtenPaths = Objects.requireNonNullElse(writtenPaths, WrittenPaths.ALL);
     }
 
     /** Describes a new index. To change an existing one, use {@link #withGenerations}, which keeps its aliases. */
@@ -42,13 +46,21 @@ public record IndexMetadata(
             List<Generation> generations,
             Map<String, Integer> activeGenerations,
             @Nullable Rebuild rebuild) {
-        this(id, name, generations, activeGenerations, rebuild, List.of(), ChangePositions.NONE, 0);
+        this(id, name, generations, activeGenerations, rebuild, List.of(), ChangePositions.NONE, 0, WrittenPaths.ALL);
     }
 
     public IndexMetadata withGenerations(
             List<Generation> newGenerations, Map<String, Integer> newActiveGenerations, @Nullable Rebuild newRebuild) {
         return new IndexMetadata(
-                id, name, newGenerations, newActiveGenerations, newRebuild, aliases, changes, restoreSeqNo);
+                id,
+                name,
+                newGenerations,
+                newActiveGenerations,
+                newRebuild,
+                aliases,
+                changes,
+                restoreSeqNo,
+                writtenPaths);
     }
 
     /** Returns this index with the aliases of the catalog at {@code seqNo}. */
@@ -64,17 +76,32 @@ public record IndexMetadata(
                 rebuild,
                 newAliases,
                 changes.recordAliases(changedAliases, seqNo),
-                restoreSeqNo);
+                restoreSeqNo,
+                writtenPaths);
     }
 
     public IndexMetadata withChanges(ChangePositions newChanges) {
-        return new IndexMetadata(id, name, generations, activeGenerations, rebuild, aliases, newChanges, restoreSeqNo);
+        return new IndexMetadata(
+                id, name, generations, activeGenerations, rebuild, aliases, newChanges, restoreSeqNo, writtenPaths);
     }
 
     /** Returns this index as the catalog at {@code seqNo} restores it. The restore counts as a write. */
     public IndexMetadata withRestore(String newName, long seqNo) {
         return new IndexMetadata(
-                id, newName, generations, activeGenerations, rebuild, aliases, changes.withWriteSeqNoBound(0), seqNo);
+                id,
+                newName,
+                generations,
+                activeGenerations,
+                rebuild,
+                aliases,
+                changes.withWriteSeqNoBound(0),
+                seqNo,
+                writtenPaths);
+    }
+
+    public IndexMetadata withWrittenPaths(WrittenPaths newPaths) {
+        return new IndexMetadata(
+                id, name, generations, activeGenerations, rebuild, aliases, changes, restoreSeqNo, newPaths);
     }
 
     /** Returns the position since which the index has existed without interruption: that of its creation or its last restore. */
@@ -101,6 +128,11 @@ public record IndexMetadata(
     /** Returns the newest generation in use, which every region serves or builds. */
     public Generation getTargetGeneration() {
         return generations.getLast();
+    }
+
+    /** Returns a position that rises whenever the target generation begins, or its mappings change. */
+    public long getTargetDefinitionSeqNo() {
+        return Math.max(getTargetGeneration().beginSeqNo(), changes.definitionSeqNo());
     }
 
     /** Returns the generation that answers in {@code region}; for a region without an entry, the target. */

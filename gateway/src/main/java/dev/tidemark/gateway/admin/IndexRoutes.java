@@ -5,9 +5,9 @@ import static dev.tidemark.gateway.region.ReadProtocol.FRESHNESS_PARAMETERS;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -25,6 +25,7 @@ import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.RefreshRequest;
+import dev.tidemark.protocol.home.UpdateDefinitionRequest;
 import dev.tidemark.protocol.home.UpdateIndexSettingsRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,8 +100,7 @@ public final class IndexRoutes {
                                 "PUT|POST /{index}/_mapping",
                                 Access.ADMIN,
                                 Set.of(),
-                                new MappingUpdate(home, waiter, settings.get(CoreSettings.MAX_NESTING_DEPTH), workers)
-                                        ::addMappings)
+                                new MappingUpdate(home, waiter, this, settings, workers)::addMappings)
                         .withBody()));
         for (String prefix : List.of("/{index}/", "/_all/", "/")) {
             routes.add(createDescribeRoute("GET " + prefix + "_mapping", "mappings"));
@@ -170,11 +170,31 @@ public final class IndexRoutes {
     private CompletableFuture<RestResponse> updateSettings(RestRequest request) {
         var change = new UpdateIndexSettingsRequest(
                 request.getIndexName(), Layouts.parseSettingChanges(request.parseBodyObject(), settings));
+        if (Json.MAPPER.readTree(change.changesJson()).has("analysis")) {
+            return updateAnalysis(request, change);
+        }
         CompletableFuture<CatalogResponse> response = DeletedRetention.isSetIn(change.changesJson())
                 ? home.callOnceAfterCheck(
                         request, change, catalog -> DeletedRetention.checkSupported(change.changesJson(), catalog))
                 : home.callOnce(request, change);
         return response.thenApply(_ -> RestResponse.ofAcknowledgement());
+    }
+
+    private CompletableFuture<RestResponse> updateAnalysis(RestRequest request, UpdateIndexSettingsRequest change) {
+        Duration timeout = home.getTimeout(request);
+        return home.callOnceAfterCheck(
+                        request,
+                        new UpdateDefinitionRequest(change.indexName(), change.changesJson(), new byte[0]),
+                        catalog -> {
+                            if (!catalog.supports(ClusterVersion.V0_4)) {
+                                throw ApiException.illegalArgument(
+                                        "until the cluster has version " + ClusterVersion.V0_4.getLabel()
+                                                + ", [index.analysis] changes only by a rebuild: POST /{index}/_rebuild");
+                            }
+                        })
+                .thenCompose(updated -> awaitCatalog(request, updated, timeout))
+                .thenApply(served ->
+                        RestResponse.ofJson(200, Json.MAPPER.createObjectNode().put("acknowledged", served)));
     }
 
     private CompletableFuture<RestResponse> deleteIndex(RestRequest request) {

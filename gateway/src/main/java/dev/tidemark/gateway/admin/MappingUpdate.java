@@ -1,42 +1,86 @@
 package dev.tidemark.gateway.admin;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.mapping.DefinitionUpdate;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.MappingChanges;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.UpdateDefinitionRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code PUT /{index}/_mapping}, which adds fields by a rebuild. It is acknowledged once this region serves them. */
-record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, Executor workers) {
+/** {@code PUT /{index}/_mapping}, which adds fields in place, or else by a rebuild. It is acknowledged once this region serves them. */
+record MappingUpdate(
+        HomeCalls home, RegionWaiter waiter, IndexRoutes indexRoutes, Settings settings, Executor workers) {
     CompletableFuture<RestResponse> addMappings(RestRequest request) {
         CatalogChangeSender.Arrival arrival =
                 home.changeSender().recordArrival(request.getArrival().readDelay());
         ObjectNode additions = request.parseBodyObject();
         Duration timeout = home.getTimeout(request);
         return home.callIdempotent(request, new GetCatalogRequest())
-                .thenComposeAsync(current -> beginRebuild(request, current, additions, arrival), workers)
-                .thenCompose(begun -> awaitMappings(request, begun.catalog(), timeout))
+                .thenComposeAsync(
+                        current -> {
+                            Supplier<CompletableFuture<Boolean>> rebuilder =
+                                    () -> beginRebuild(request, current, additions, arrival)
+                                            .thenCompose(begun -> awaitMappings(request, begun.catalog(), timeout));
+                            if (!appliesInPlace(current.catalog(), request.getIndexName(), additions)) {
+                                return rebuilder.get();
+                            }
+                            return home.callOnce(
+                                            request,
+                                            new UpdateDefinitionRequest(
+                                                    request.getIndexName(), "{}", request.getBody()),
+                                            arrival)
+                                    .thenCompose(updated -> indexRoutes.awaitCatalog(request, updated, timeout))
+                                    // A document with one of the fields may have been written since the check.
+                                    .exceptionallyComposeAsync(
+                                            failure -> Futures.unwrapFailure(failure) instanceof ApiException error
+                                                            && error.getType()
+                                                                    .equals(DefinitionUpdate.REBUILD_REQUIRED_TYPE)
+                                                    ? rebuilder.get()
+                                                    : CompletableFuture.failedFuture(failure),
+                                            workers);
+                        },
+                        workers)
                 .thenApply(served ->
                         RestResponse.ofJson(200, Json.MAPPER.createObjectNode().put("acknowledged", served)));
+    }
+
+    private boolean appliesInPlace(Catalog catalog, String indexName, ObjectNode additions) {
+        if (!catalog.supports(ClusterVersion.V0_4)) {
+            return false;
+        }
+        try {
+            var _ = new DefinitionUpdate(Json.MAPPER.missingNode(), additions, settings)
+                    .applyTo(catalog.getIndex(indexName));
+            return true;
+        } catch (ApiException _) {
+            // The rebuild reports invalid mappings, and a conflict with one that is running.
+            return false;
+        }
     }
 
     /** Returns a catalog in which the index's target generation has {@code additions}. If it has them already, no rebuild begins. */
@@ -44,7 +88,8 @@ record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, E
             RestRequest request, CatalogResponse current, ObjectNode additions, CatalogChangeSender.Arrival arrival) {
         IndexMetadata index = current.catalog().getIndex(request.getIndexName());
         Layout layout = index.getTargetGeneration().layout();
-        ObjectNode mappings = MappingChanges.addMappings(layout, additions, maxNestingDepth);
+        ObjectNode mappings =
+                MappingChanges.addMappings(layout, additions, settings.get(CoreSettings.MAX_NESTING_DEPTH));
         if (mappings.equals(Layouts.renderMappings(layout))) {
             return CompletableFuture.completedFuture(current);
         }
@@ -65,8 +110,9 @@ record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, E
         }
         byte[] body =
                 Json.MAPPER.writeValueAsBytes(Json.MAPPER.createObjectNode().set("mappings", mappings));
-        long beginSeqNo = index.getTargetGeneration().beginSeqNo();
-        return home.callOnce(request, new BeginRebuildRequest(index.name(), body, beginSeqNo), arrival);
+
+        return home.callOnce(
+                request, new BeginRebuildRequest(index.name(), body, index.getTargetDefinitionSeqNo()), arrival);
     }
 
     /** Returns whether this region serves the target mappings of {@code begun} within {@code timeout}. Fails once it never will. */
@@ -116,9 +162,14 @@ record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, E
     private static boolean servesMappings(ReadPoint point, IndexMetadata index) {
         return point.catalog()
                 .findIndex(index.id())
-                .map(served ->
-                        served.getActiveGeneration(point.region()).layout().mappingsJson())
-                .filter(index.getTargetGeneration().layout().mappingsJson()::equals)
+                .filter(served -> {
+                    Generation active = served.getActiveGeneration(point.region());
+                    Generation target = index.getTargetGeneration();
+                    return active.layout().mappingsJson().equals(target.layout().mappingsJson())
+                            || (active.number() == target.number()
+                                    && served.changes().definitionSeqNo()
+                                            > index.changes().definitionSeqNo());
+                })
                 .isPresent();
     }
 }

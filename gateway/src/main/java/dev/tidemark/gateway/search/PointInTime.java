@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Units;
@@ -155,8 +156,10 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                             .add(shard));
         }
         Map<String, CompletableFuture<PointInTimeRequest.HeldShards>> calls = new HashMap<>();
-        shardsByNode.forEach((node, placed) ->
-                calls.put(node, callNode(context, node, isNew ? placed : List.of(), keepAliveMillis, scrollBody)));
+        boolean definitionChanged = index.changes().definitionSeqNo() > watermark;
+        shardsByNode.forEach((node, placed) -> calls.put(
+                node,
+                callNode(context, node, isNew ? placed : List.of(), keepAliveMillis, scrollBody, definitionChanged)));
         return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
                 .handle((_, failure) -> {
                     List<String> nodes = new ArrayList<>(calls.keySet());
@@ -173,7 +176,10 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                                 .filter(Objects::nonNull)
                                 .findAny()
                                 .orElse(null);
-                        return new PinnedSession(current, watermark, holders, storedBody);
+                        Layout layout = Objects.requireNonNull(calls.get(holders.get(shards.getFirst())))
+                                .join()
+                                .layout();
+                        return new PinnedSession(current, watermark, holders, storedBody, layout);
                     }
                     if (!isNew) {
                         throw failure == null
@@ -218,7 +224,7 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
     /** Returns whether a node held the point. One that does not answer closes it when it expires. */
     CompletableFuture<Boolean> closePoint(RoleContext context) {
         return context.getTopology().listNodes(context.node().region(), Role.INDEX).stream()
-                .map(node -> callNode(context, node, List.of(), PointInTimeRequest.CLOSE, null)
+                .map(node -> callNode(context, node, List.of(), PointInTimeRequest.CLOSE, null, false)
                         .handle((held, failure) ->
                                 failure == null && !held.shards().isEmpty()))
                 .reduce(
@@ -244,7 +250,8 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
             String node,
             List<ShardId> shardsToOpen,
             long keepAliveMillis,
-            byte @Nullable [] scrollBody) {
+            byte @Nullable [] scrollBody,
+            boolean returnsLayout) {
         if (!context.endpoint().isResponsive(node)) {
             return CompletableFuture.failedFuture(
                     new ReplicaUnavailableException("node [" + node + "] is unresponsive"));
@@ -253,7 +260,8 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                 .call(
                         new Address(node, Role.INDEX),
                         Lane.REQUEST,
-                        new PointInTimeRequest(id, watermark, shardsToOpen, keepAliveMillis, requestScoped, scrollBody),
+                        new PointInTimeRequest(
+                                id, watermark, shardsToOpen, keepAliveMillis, requestScoped, scrollBody, returnsLayout),
                         CALL_TIMEOUT);
     }
 
@@ -265,8 +273,13 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                         + "or it belongs to another region or generation");
     }
 
+    /** {@code layout} is that of the point's index at {@code watermark}, if it has changed since. */
     record PinnedSession(
-            ReadSession current, long watermark, Map<ShardId, String> holders, byte @Nullable [] scrollBody)
+            ReadSession current,
+            long watermark,
+            Map<ShardId, String> holders,
+            byte @Nullable [] scrollBody,
+            @Nullable Layout layout)
             implements ReadSession {
         @Override
         public long getWatermark() {
@@ -280,7 +293,8 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
 
         @Override
         public Generation getActiveGeneration(IndexMetadata index) {
-            return current.getActiveGeneration(index);
+            Generation active = current.getActiveGeneration(index);
+            return layout == null ? active : active.withLayout(layout);
         }
 
         @Override

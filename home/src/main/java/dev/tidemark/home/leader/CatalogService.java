@@ -11,17 +11,21 @@ import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.DefinitionEditor;
 import dev.tidemark.home.catalog.IndexDefinitions;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
 import dev.tidemark.mapping.DeletedRetention;
 import dev.tidemark.mapping.Layouts;
+import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.RebuildOptions;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
+import dev.tidemark.protocol.home.UpdateDefinitionRequest;
+import java.lang.ref.Reference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +85,10 @@ final class CatalogService {
             return editor -> {
                 DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
                 checkDeletedSize(editor.catalog());
-                return checkSize(AliasEditor.applyActions(editor.createIndex(name, layout), editor.seqNo(), aliases));
+                return checkSize(AliasEditor.applyActions(
+                        DefinitionEditor.trackWrittenPaths(editor.createIndex(name, layout), name),
+                        editor.seqNo(),
+                        aliases));
             };
         });
     }
@@ -95,15 +102,36 @@ final class CatalogService {
             RebuildOptions options = RebuildOptions.extractOptions(body);
             Layout layout = Layouts.parseLayout(body, previous, term.settings());
             options.checkFieldChanges(previous, layout);
+            List<String> unreportedPaths = Schema.of(previous).listUnreportedPaths(Schema.of(layout));
             return editor -> {
                 Generation target = editor.catalog().getIndex(name).getTargetGeneration();
                 if (!target.layout().equals(previous)
-                        || (request.expectedBeginSeqNo() != 0 && request.expectedBeginSeqNo() != target.beginSeqNo())) {
+                        || (request.expectedBeginSeqNo() != 0
+                                && request.expectedBeginSeqNo()
+                                        != editor.catalog().getIndex(name).getTargetDefinitionSeqNo())) {
                     throw new ApiException(
                             409, "rebuild_conflict_exception", "index [" + name + "] changed concurrently");
                 }
                 DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
-                return checkSize(editor.beginRebuild(name, layout, options, regionReachable));
+                Catalog begun = editor.beginRebuild(name, layout, options, regionReachable);
+                return checkSize(DefinitionEditor.addWrittenPaths(begun, name, unreportedPaths));
+            };
+        });
+    }
+
+    /** A trial on a worker compiles the schemas. The transition repeats it on the newest catalog, whose written paths decide. */
+    CompletableFuture<Function<CatalogEditor, Catalog>> prepareDefinitionUpdate(UpdateDefinitionRequest request) {
+        DefinitionEditor trial = new DefinitionEditor(createEditor(), term.settings());
+        return parseOnWorker(() -> {
+            List<Schema> schemas = trial.updateDefinition(request).getIndex(request.indexName()).generations().stream()
+                    .map(generation -> Schema.of(generation.layout()))
+                    .toList();
+            return editor -> {
+                try {
+                    return checkSize(new DefinitionEditor(editor, term.settings()).updateDefinition(request));
+                } finally {
+                    Reference.reachabilityFence(schemas);
+                }
             };
         });
     }

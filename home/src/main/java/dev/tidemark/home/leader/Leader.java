@@ -51,6 +51,7 @@ import dev.tidemark.protocol.home.RestoreIndexRequest;
 import dev.tidemark.protocol.home.RollBackRebuildRequest;
 import dev.tidemark.protocol.home.RollBackRegionRequest;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
+import dev.tidemark.protocol.home.UpdateDefinitionRequest;
 import dev.tidemark.protocol.home.UpdateIndexSettingsRequest;
 import dev.tidemark.protocol.home.UpdateSettingsRequest;
 import dev.tidemark.protocol.home.WriteRequest;
@@ -228,6 +229,7 @@ final class Leader {
             case MoveHomeRequest(String region) -> completedFuture(editor -> new HomeMove(editor).beginMove(region));
             case UpdateSettingsRequest(var values, var removedKeys) ->
                 changeMembership(editor -> editor.updateSettings(values, removedKeys));
+            case UpdateDefinitionRequest request -> catalogService.prepareDefinitionUpdate(request);
             case UpdateIndexSettingsRequest(String name, String changesJson) ->
                 changeMembership(editor -> editor.updateIndexSettings(name, changesJson));
         };

@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.WrittenPaths;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
@@ -170,6 +171,15 @@ public final class Proposer {
         }
         if (!restoresLostWrite) {
             lastWriteSeqNosByIndexId.put(indexId, nextSeqNo);
+        }
+    }
+
+    /** Must precede the record of a document with the unmapped {@code paths}, so that every log that has the document has them too. */
+    void recordWrittenPaths(long indexId, List<String> paths) {
+        IndexMetadata index = catalog.findIndex(indexId).orElseThrow();
+        WrittenPaths extended = index.writtenPaths().addPaths(paths);
+        if (!extended.equals(index.writtenPaths())) {
+            var _ = proposeCatalog(catalog.replaceIndex(index.withWrittenPaths(extended), nextSeqNo), null);
         }
     }
 

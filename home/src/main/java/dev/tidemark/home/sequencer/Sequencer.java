@@ -272,7 +272,7 @@ public final class Sequencer {
             } else if (!prepared.hasUsableWrite(refreshSchema())) {
                 prepareSlice(slice);
             } else if (admitWrite()) {
-                sequenceWrite(slice, prepared.resolveNextWrite());
+                sequenceWrite(slice, prepared);
             }
         }
         fillSlices();
@@ -306,7 +306,8 @@ public final class Sequencer {
         return !paused;
     }
 
-    private void sequenceWrite(Slice slice, Resolution resolution) {
+    private void sequenceWrite(Slice slice, WritePreparer.PreparedWrites prepared) {
+        Resolution resolution = prepared.resolveNextWrite();
         Item item = slice.items.removeFirst();
         Share share = slice.share;
         // Nothing else is sequenced between this check and the record, even if the process pauses there.
@@ -335,6 +336,9 @@ public final class Sequencer {
             case Resolution.Changed change -> {
                 proposer.prepareWrite(
                         change.key().indexId(), item.getOperation().restoresLostWrite());
+                if (!change.cost().newPaths().isEmpty()) {
+                    proposer.recordWrittenPaths(change.key().indexId(), prepared.listNewPaths(change));
+                }
                 DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
                 DocumentState state = change.createState(record.seqNo());
                 int recordBytes = record.id().length() + record.computeBodyBytes();

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The parallel step before the sequencer: parses writes, reads their documents, and resolves them. Thread-safe. */
@@ -61,6 +62,16 @@ final class WritePreparer {
             return !writes.isEmpty()
                     && schema.getCatalogSeqNo() == currentSchema.getCatalogSeqNo()
                     && recentWrites.getEvictedSeqNo() <= readableSeqNo;
+        }
+
+        /** Returns the new paths of {@code change} and of the remaining writes to its index, so that one catalog record can cover them all. */
+        List<String> listNewPaths(Resolution.Changed change) {
+            return Stream.concat(Stream.of(change), writes.stream().map(PreparedWrite::resolution))
+                    .flatMap(resolution -> resolution instanceof Resolution.Changed other
+                                    && other.key().indexId() == change.key().indexId()
+                            ? other.cost().newPaths().stream()
+                            : Stream.empty())
+                    .toList();
         }
 
         void skipNextWrite() {

@@ -3,6 +3,7 @@ package dev.tidemark.home.write;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.WrittenPaths;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.AttributePatch;
@@ -14,8 +15,11 @@ import dev.tidemark.mapping.NumericMapping;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StrictWaiver;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,7 @@ final class IndexRules {
             List.of("mapper_parsing_exception", Schema.STRICT_ERROR_TYPE);
 
     private final long indexId;
+    private final WrittenPaths writtenPaths;
     private final DeletedIdPolicy deletedIdPolicy;
     private final List<SchemaRule> rules;
     private final MappedPath rootPath;
@@ -41,6 +46,7 @@ final class IndexRules {
 
     IndexRules(IndexMetadata index, Settings settings) {
         indexId = index.id();
+        writtenPaths = index.writtenPaths();
         // A rebuild that no region has switched to may still be aborted, so its setting does not apply yet.
         deletedIdPolicy = DeletedIdPolicy.of(index.getNewestActiveGeneration().layout());
         rules = index.generations().stream()
@@ -182,15 +188,19 @@ final class IndexRules {
                 () -> {
                     int weightedBytes = 0;
                     long stepCount = 0;
+                    Set<String> newPaths = new HashSet<>();
+                    Consumer<String> pathCollector = path -> writtenPaths.collectNewPath(path, newPaths);
                     for (SchemaRule rule : rules) {
                         stepCount = Math.max(stepCount, AnalysisBudget.countSteps(() -> {
                             checkLimits(rule.schema(), id, source, update);
-                            rule.schema().checkMembers(id, changedMembers, maxNestingDepth, rule.enforcesStrict());
+                            rule.schema()
+                                    .checkMembers(
+                                            id, changedMembers, maxNestingDepth, rule.enforcesStrict(), pathCollector);
                             rule.schema().chargeUncheckedAnalysis(id, source);
                         }));
                         weightedBytes = Math.max(weightedBytes, rule.schema().computeWeightedBytes(id, source));
                     }
-                    return IndexingCost.computeCost(weightedBytes, stepCount);
+                    return IndexingCost.computeCost(weightedBytes, stepCount, newPaths);
                 });
     }
 }

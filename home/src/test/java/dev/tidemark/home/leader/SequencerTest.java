@@ -265,7 +265,9 @@ class SequencerTest {
         home.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(home.listCommittedRecords().stream()
-                        .dropWhile(record -> record.seqNo() <= firstIndexId || !(record instanceof CatalogRecord)))
+                        .dropWhile(record -> record.seqNo() <= firstIndexId
+                                || !(record instanceof CatalogRecord(var catalog)
+                                        && catalog.findIndex(firstIndexId).isEmpty())))
                 .isNotEmpty()
                 .noneMatch(DocumentRecord.class::isInstance);
     }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The exact snapshots of one replica, by tick. {@link #acquireTick} is thread-safe; the rest is for the event loop. */
@@ -61,7 +62,12 @@ public final class HeldTicks {
 
     /** Returns the ticks before {@code endSeqNo}, ascending. */
     public List<Tick> listTicks(long endSeqNo) {
+        return listTicks(endSeqNo, _ -> true);
+    }
+
+    public List<Tick> listTicks(long endSeqNo, Predicate<HeldTick> filter) {
         return ticks.headMap(endSeqNo).values().stream()
+                .filter(filter)
                 .map(held -> held.state().tick())
                 .toList();
     }

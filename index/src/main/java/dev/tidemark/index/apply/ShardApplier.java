@@ -53,6 +53,7 @@ public final class ShardApplier {
     private final TaskScope scope;
     private final ShardWriter writer;
     private final Owner owner;
+    private final long indexId;
     private final BatchQueue queue;
     private final ChannelClient.Subscription subscription;
 
@@ -72,6 +73,7 @@ public final class ShardApplier {
     private long dispatchedSeqNo;
     private long exactFromSeqNo;
     private History history;
+    private long definitionSeqNo;
     /** When the oldest tick that no step has taken arrived. */
     private @Nullable Long tickArrivalNanos;
 
@@ -104,6 +106,8 @@ public final class ShardApplier {
         appliedTick = start.tick();
         exactFromSeqNo = start.exactFromSeqNo();
         history = start.history();
+        definitionSeqNo = start.definitionSeqNo();
+        indexId = filter.indexId();
         subscription = environment.channel().subscribe(appliedSeqNo, history, filter, new StreamListener());
         if (backfill != null) {
             backfill.start(appliedSeqNo, history, this::runNextStep);
@@ -113,7 +117,12 @@ public final class ShardApplier {
     /** Returns the position through the last completed step. The writer may hold later records. */
     public StreamPosition getPosition() {
         return new StreamPosition(
-                appliedSeqNo, appliedTick, history, exactFromSeqNo, backfill == null ? null : backfill.getProgress());
+                appliedSeqNo,
+                appliedTick,
+                history,
+                exactFromSeqNo,
+                backfill == null ? null : backfill.getProgress(),
+                definitionSeqNo);
     }
 
     /** Returns the position that includes the running step's records, since a step of a slow replica takes seconds. */
@@ -261,6 +270,7 @@ public final class ShardApplier {
         for (Batch batch : batches) {
             if (batch.hasCatalog() && batch.decodeRecords().getFirst() instanceof CatalogRecord record) {
                 history = record.catalog().history();
+                definitionSeqNo = Math.max(definitionSeqNo, record.catalog().getDefinitionSeqNo(indexId));
             }
             subscription.releaseCredit(batch);
         }
@@ -277,7 +287,12 @@ public final class ShardApplier {
         }
         currentSnapshot = backfill == null ? snapshot : null;
         ShardState state = new ShardState(
-                tick, history, exactFromSeqNo, completesBackfill ? null : progress, writer.getUnindexedDocumentError());
+                tick,
+                history,
+                exactFromSeqNo,
+                completesBackfill ? null : progress,
+                writer.getUnindexedDocumentError(),
+                definitionSeqNo);
         owner.onSnapshot(new HeldTick(state, snapshot));
     }
 

@@ -17,9 +17,15 @@ public record StreamPosition(
         @Nullable Tick tick,
         History history,
         long exactFromSeqNo,
-        @Nullable BackfillProgress backfill) {
+        @Nullable BackfillProgress backfill,
+        long definitionSeqNo) {
     public static StreamPosition ofState(ShardState state) {
         return new StreamPosition(
-                state.getSeqNo(), state.tick(), state.history(), state.exactFromSeqNo(), state.backfill());
+                state.getSeqNo(),
+                state.tick(),
+                state.history(),
+                state.exactFromSeqNo(),
+                state.backfill(),
+                state.definitionSeqNo());
     }
 }

@@ -373,7 +373,8 @@ public final class CommitCopy {
                 peerState.history(),
                 peerState.isExact() ? peerState.getSeqNo() : 0,
                 peerState.backfill(),
-                peerState.unindexedDocumentError());
+                peerState.unindexedDocumentError(),
+                peerState.definitionSeqNo());
         scope.submitTask(
                 environment.executor(),
                 () -> storage.finishImport(commitId, state),

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class BufferSegment extends MutableSegment {
     private static final long RETRY_STACK_BYTES = 512 << 20;
 
-    private final Schema schema;
+    private Schema schema;
     private final MemorySegment segment;
     private final @Nullable SpillFile spillFile;
 
@@ -39,6 +39,11 @@ final class BufferSegment extends MutableSegment {
         this.schema = schema;
         this.spillFile = spillFile;
         segment = new MemorySegment(schema.getAnalyzer(), vocabularies, spillFile);
+    }
+
+    void setSchema(Schema newSchema) {
+        schema = newSchema;
+        segment.setAnalyzer(newSchema.getAnalyzer());
     }
 
     boolean isSearchable() {

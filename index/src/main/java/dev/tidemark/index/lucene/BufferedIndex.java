@@ -47,7 +47,7 @@ final class BufferedIndex {
     private record Location(MutableSegment segment, int docId) {}
 
     private final IndexWriter writer;
-    private final Schema schema;
+    private Schema schema;
     private final DiskSegments diskSegments;
     private final FlushSchedule schedule;
     private final WriterServices services;
@@ -169,6 +169,12 @@ final class BufferedIndex {
             startFlush(true);
             awaitFlush();
         }
+    }
+
+    /** {@code newSchema} must index the earlier documents as the current one does. */
+    void setSchema(Schema newSchema) {
+        schema = newSchema;
+        buffer.setSchema(newSchema);
     }
 
     /** Takes effect with the next buffer. */

@@ -75,7 +75,8 @@ final class LuceneShardStorage implements ShardStorage {
 
     private final LuceneNodeStorage node;
     private final ShardId shard;
-    private final Layout layout;
+    private volatile Layout layout;
+    private volatile long definitionSeqNo;
     private final Path path;
     private final Consumer<Throwable> onFailure;
     private final CommitScrubber scrubber = new CommitScrubber(MAX_SCRUB_STEP_BYTES);
@@ -126,7 +127,22 @@ final class LuceneShardStorage implements ShardStorage {
     }
 
     @Override
+    public void updateLayout(Layout newLayout, long newDefinitionSeqNo) {
+        layout = newLayout;
+        definitionSeqNo = newDefinitionSeqNo;
+    }
+
+    /** A peer's commit, or one from before a restart, can be ahead of this node's catalog. Its buffered documents would then lose fields. */
+    private void checkLayout(@Nullable Commit commit) throws IOException {
+        if (commit != null && commit.state().definitionSeqNo() > definitionSeqNo) {
+            throw new IOException("commit " + getCommitPath(commit.id()) + " needs the catalog at seqNo "
+                    + commit.state().definitionSeqNo() + ", which this node has not received yet");
+        }
+    }
+
+    @Override
     public ShardWriter openWriter(@Nullable Commit base) throws IOException {
+        checkLayout(base);
         Path scratchPath = Files.createDirectory(path.resolve("scratch-" + lastId.incrementAndGet()));
         SegmentInfos segments = new SegmentInfos(Version.LATEST.major);
         if (base != null) {
@@ -136,7 +152,7 @@ final class LuceneShardStorage implements ShardStorage {
             }
         }
         String error = base == null ? null : base.state().unindexedDocumentError();
-        LuceneWriter writer = new LuceneWriter(node, shard, Schema.of(layout), scratchPath, error, onFailure);
+        LuceneWriter writer = new LuceneWriter(node, shard, () -> layout, scratchPath, error, onFailure);
         writers.removeIf(LuceneWriter::isDestroyed);
         writers.add(writer);
         node.registerWriter(writer);
@@ -152,6 +168,7 @@ final class LuceneShardStorage implements ShardStorage {
 
     @Override
     public Snapshot openSnapshot(Commit commit) throws IOException {
+        checkLayout(commit);
         // The reader maps its files now, and needs the directory no longer.
         try (Directory directory = openCommitDirectory(commit.id())) {
             BufferSegment buffer = new BufferSegment(Schema.of(layout), new Vocabularies(), null);

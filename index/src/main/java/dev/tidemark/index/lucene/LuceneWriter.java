@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.runtime.BackgroundTasks;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
@@ -62,7 +65,7 @@ final class LuceneWriter implements ShardWriter {
 
     private final LuceneNodeStorage node;
     private final ShardId shard;
-    private final Schema schema;
+    private final Supplier<Layout> layoutSupplier;
     private final Path path;
     private final Directory directory;
     private final ShardMergePolicy mergePolicy;
@@ -95,6 +98,7 @@ final class LuceneWriter implements ShardWriter {
     private @Nullable BufferedIndex buffered;
 
     private @Nullable LuceneSnapshot latestSnapshot;
+    private Layout layout;
 
     /** Set from the first record of a backfill until its result has been committed. Flushes and merges read it. */
     private volatile boolean backfilling;
@@ -102,14 +106,15 @@ final class LuceneWriter implements ShardWriter {
     LuceneWriter(
             LuceneNodeStorage node,
             ShardId shard,
-            Schema schema,
+            Supplier<Layout> layoutSupplier,
             Path path,
             @Nullable String unindexedDocumentError,
             Consumer<Throwable> onFailure)
             throws IOException {
         this.node = node;
         this.shard = shard;
-        this.schema = schema;
+        this.layoutSupplier = layoutSupplier;
+        layout = layoutSupplier.get();
         this.path = path;
         this.unindexedDocumentError = unindexedDocumentError;
         metrics = node.getMetrics();
@@ -122,7 +127,7 @@ final class LuceneWriter implements ShardWriter {
         services = new Services(new UpdateFiles(directory, this::registerUpdateFile));
         diskSegments = new DiskSegments(services);
         IndexWriterConfig config = WriterConfigs.createConfig(
-                schema,
+                Schema.of(layout),
                 node::writesNewFormats,
                 new AdoptedSegmentPolicy(mergePolicy, diskSegments),
                 this::runMerge,
@@ -138,6 +143,11 @@ final class LuceneWriter implements ShardWriter {
     @Override
     public synchronized void applyRecord(DocumentRecord record, Mode mode) throws IOException {
         BufferedIndex index = getIndex();
+        Layout newestLayout = layoutSupplier.get();
+        if (!Objects.equals(newestLayout, layout)) {
+            index.setSchema(Schema.of(newestLayout));
+        }
+        layout = newestLayout;
         if (mode == Mode.LIVE) {
             index.applyRecord(record, mode, limitsSteps, computeMaxBufferBytes());
             return;
@@ -196,7 +206,8 @@ final class LuceneWriter implements ShardWriter {
             IOUtils.closeWhileHandlingException(diskSegments, reader);
             throw e;
         }
-        buffered = new BufferedIndex(writer, reader, schema, diskSegments, node.createFlushSchedule(), services);
+        buffered = new BufferedIndex(
+                writer, reader, Schema.of(layout), diskSegments, node.createFlushSchedule(), services);
     }
 
     /** Frees the memory of the backfill. */

@@ -22,7 +22,7 @@ public final class MemorySegment {
     /** The weight of spilled bytes against those of the heap, which keeps the offsets in a spill file within an int. */
     private static final int SPILLED_BYTES_PER_HEAP_BYTE = 4;
 
-    private final Analyzer analyzer;
+    private Analyzer analyzer;
     private final Vocabularies vocabularies;
     private final long initialVocabularyBytes;
     private final @Nullable SpillFile spillFile;
@@ -47,6 +47,10 @@ public final class MemorySegment {
         this.vocabularies = vocabularies;
         this.spillFile = spillFile;
         initialVocabularyBytes = vocabularies.getAllocatedBytes();
+    }
+
+    public void setAnalyzer(Analyzer analyzer) {
+        this.analyzer = analyzer;
     }
 
     /** Returns the next doc id. */

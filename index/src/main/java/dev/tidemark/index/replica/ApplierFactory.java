@@ -26,6 +26,7 @@ record ApplierFactory(
         TaskScope replicaScope,
         ShardId shard,
         Generation generation,
+        ShardLayouts layouts,
         Supplier<RegionLink.View> viewSupplier) {
     IndexExecutors getExecutors() {
         return services.scheduler().getExecutors(shard);
@@ -38,7 +39,8 @@ record ApplierFactory(
                 null,
                 viewSupplier.get().latestCatalog().history(),
                 0,
-                null);
+                null,
+                0);
     }
 
     /** Returns the head of the stream, and what a writer at {@code previous} (null: an empty one) lacks there. */
@@ -53,7 +55,12 @@ record ApplierFactory(
                     .restartAfterGap(getRange(), previous.seqNo(), headSeqNo);
         }
         return new StreamPosition(
-                headSeqNo, view.latestTick(), view.latestCatalog().history(), 0, progress);
+                headSeqNo,
+                view.latestTick(),
+                view.latestCatalog().history(),
+                0,
+                progress,
+                view.latestCatalog().getDefinitionSeqNo(shard.indexId()));
     }
 
     /** Subscribes {@code writer} after {@code start}. With {@code empty}, it has no documents. */
@@ -70,7 +77,8 @@ record ApplierFactory(
                 : new Backfill(
                         createBackfillEnvironment(), scope, shard, selectSource(progress), writer, progress, empty);
         ShardApplier.Environment environment = new ShardApplier.Environment(
-                channel,
+                (afterSeqNo, history, filter, listener) -> channel.subscribe(
+                        afterSeqNo, history, filter, new DefinitionGate(layouts, shard.indexId(), listener)),
                 getExecutors().live(),
                 services.metrics(),
                 services.context().loop()::getNanoTime);

@@ -2,7 +2,6 @@ package dev.tidemark.index.replica;
 
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
-import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
@@ -51,7 +50,7 @@ final class Replica {
 
     private final Host host;
     private final ShardId shard;
-    private final Generation generation;
+    private final ShardLayouts layouts;
     private final long openingId;
     private final EventLoop loop;
     private final long openedNanos;
@@ -75,7 +74,7 @@ final class Replica {
     Replica(NodeServices services, Host host, ShardId shard, Generation generation) {
         this.host = host;
         this.shard = shard;
-        this.generation = generation;
+
         openingId = services.context().random().nextLong();
         loop = services.context().loop();
         openedNanos = loop.getNanoTime();
@@ -87,10 +86,17 @@ final class Replica {
                         shard,
                         generation.layout(),
                         cause -> services.context().loop().execute(() -> scope.reportFailure(cause)));
+        layouts = new ShardLayouts(shard, storage);
+        layouts.observeView(host.getRegion().getView());
         heldTicks = new HeldTicks(held -> scope.releaseResource(executors.live(), held));
         commitManager = new CommitManager(services, scope, storage, diskExecutor);
         factory = new ApplierFactory(
-                services, scope, shard, generation, () -> host.getRegion().getView());
+                services,
+                scope,
+                shard,
+                generation,
+                layouts,
+                () -> host.getRegion().getView());
         recovery = new ShardRecovery(
                 factory, storage, commitManager, host::getRegion, this::addSnapshot, this::addBackfillResult);
         scope.submitTask(diskExecutor, storage::loadCommits, this::openCommits);
@@ -104,8 +110,8 @@ final class Replica {
         return openingId;
     }
 
-    Layout getLayout() {
-        return generation.layout();
+    ShardLayouts getLayouts() {
+        return layouts;
     }
 
     ShardStorage getStorage() {
@@ -156,7 +162,7 @@ final class Replica {
     }
 
     List<Tick> listReportedTicks() {
-        return heldTicks.listTicks(getUnreportedSeqNo());
+        return heldTicks.listTicks(getUnreportedSeqNo(), layouts::hasLayout);
     }
 
     Optional<HeldTick> acquireTick(long seqNo) {

@@ -109,7 +109,7 @@ public final class ReplicaManager {
     /** Returns a new reference to the snapshot of {@code shard} at exactly {@code seqNo}, if this node holds it. */
     public Optional<AcquiredTick> acquireTick(ShardId shard, long seqNo) {
         return findReplica(shard)
-                .flatMap(replica -> replica.acquireTick(seqNo).map(held -> new AcquiredTick(replica.getLayout(), held)))
+                .flatMap(replica -> replica.acquireTick(seqNo).flatMap(replica.getLayouts()::attachLayout))
                 .or(() -> retainedReaders.acquireTick(shard, seqNo));
     }
 
@@ -203,6 +203,11 @@ public final class ReplicaManager {
         }
         boolean catalogChanged = region == null || !region.hasSameCatalogs(view);
         region = new RegionSnapshot(services.context().node(), view, region);
+        if (catalogChanged) {
+            slots.keySet()
+                    .forEach(shard -> findReplica(shard)
+                            .ifPresent(replica -> replica.getLayouts().observeView(view)));
+        }
         // Views arrive three times per tick. The timer acts on a new point.
         if (catalogChanged || openReplicas.values().stream().anyMatch(Replica::isRestoring)) {
             updateReplicas();

@@ -1,7 +1,6 @@
 package dev.tidemark.index.replica;
 
 import dev.tidemark.core.catalog.History;
-import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.apply.HeldTick;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * holds the point. {@link #acquireTick} is thread-safe; the rest is confined to the event loop.
  */
 final class RetainedReaders {
-    private record Readers(Layout layout, HeldTicks ticks) {}
+    private record Readers(ShardLayouts layouts, HeldTicks ticks) {}
 
     private final Map<ShardId, Readers> readersByShard = new ConcurrentHashMap<>();
     private final BiConsumer<ShardId, HeldTick> releaser;
@@ -44,7 +43,8 @@ final class RetainedReaders {
             return;
         }
         Readers readers = readersByShard.computeIfAbsent(
-                shard, _ -> new Readers(replica.getLayout(), new HeldTicks(held -> releaser.accept(shard, held))));
+                shard, _ -> new Readers(replica.getLayouts(), new HeldTicks(held -> releaser.accept(shard, held))));
+        readersByShard.put(shard, new Readers(replica.getLayouts(), readers.ticks()));
         replica.listReportedTicks()
                 .forEach(tick -> replica.acquireTick(tick.seqNo()).ifPresent(readers.ticks()::addTick));
     }
@@ -57,13 +57,12 @@ final class RetainedReaders {
 
     Optional<AcquiredTick> acquireTick(ShardId shard, long seqNo) {
         return Optional.ofNullable(readersByShard.get(shard))
-                .flatMap(readers ->
-                        readers.ticks().acquireTick(seqNo).map(held -> new AcquiredTick(readers.layout(), held)));
+                .flatMap(readers -> readers.ticks().acquireTick(seqNo).flatMap(readers.layouts()::attachLayout));
     }
 
     List<Tick> listTicks(ShardId shard) {
         Readers readers = readersByShard.get(shard);
-        return readers == null ? List.of() : readers.ticks().listTicks(Long.MAX_VALUE);
+        return readers == null ? List.of() : readers.ticks().listTicks(Long.MAX_VALUE, readers.layouts()::hasLayout);
     }
 
     History.@Nullable Epoch findLastEpoch(ShardId shard) {

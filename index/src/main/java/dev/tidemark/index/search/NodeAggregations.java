@@ -68,7 +68,8 @@ final class NodeAggregations implements AggregationContext {
     }
 
     private AggregationPass createPass(Query query, @Nullable JsonNode queryJson, List<Aggregation> aggregations) {
-        return new AggregationPass(query, String.valueOf(queryJson), aggregations, this, bucketBudget, cache);
+        return new AggregationPass(
+                query, parser.getSchema().getDefinitionDigest() + queryJson, aggregations, this, bucketBudget, cache);
     }
 
     private void collectMatches(AggregationPass pass, List<Segment> segments) {

@@ -91,15 +91,21 @@ final class PinnedViews {
         }
         Point point = points.get(request.id());
         if (point == null || point.watermark != request.watermark()) {
-            return new PointInTimeRequest.HeldShards(List.of(), null);
+            return new PointInTimeRequest.HeldShards(List.of(), null, null);
         }
+        Layout layout = request.returnsLayout()
+                ? point.views.values().stream()
+                        .findAny()
+                        .map(ShardView::getLayout)
+                        .orElse(null)
+                : null;
         long requestedNanos = nowNanos - point.openedNanos + TimeUnit.MILLISECONDS.toNanos(request.keepAliveMillis());
         point.lifetimeNanos = Math.clamp(
                 requestedNanos, point.lifetimeNanos, point.requestScoped ? Long.MAX_VALUE : MAX_LIFETIME.toNanos());
         if (request.keepAliveMillis() == PointInTimeRequest.CLOSE) {
             closePoints(point::equals);
         }
-        return new PointInTimeRequest.HeldShards(List.copyOf(point.views.keySet()), point.scrollBody);
+        return new PointInTimeRequest.HeldShards(List.copyOf(point.views.keySet()), point.scrollBody, layout);
     }
 
     private void openPoint(PointInTimeRequest request, Point point) {

@@ -12,13 +12,25 @@ import org.jspecify.annotations.Nullable;
  * @param exactFromSeqNo the first exact tick after the latest backfill or peer copy, or 0
  * @param backfill null if the documents are the exact state at {@code tick}
  * @param unindexedDocumentError names the first document that was stored unindexed
+ * @param definitionSeqNo that of the index at {@code tick}, which selects the layout
  */
 public record ShardState(
         Tick tick,
         History history,
         long exactFromSeqNo,
         @Nullable BackfillProgress backfill,
-        @Nullable String unindexedDocumentError) {
+        @Nullable String unindexedDocumentError,
+        long definitionSeqNo) {
+    /** For an index whose definition has changed only by rebuilds. */
+    public ShardState(
+            Tick tick,
+            History history,
+            long exactFromSeqNo,
+            @Nullable BackfillProgress backfill,
+            @Nullable String unindexedDocumentError) {
+        this(tick, history, exactFromSeqNo, backfill, unindexedDocumentError, 0);
+    }
+
     public boolean isExact() {
         return backfill == null;
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.store;
 
+import dev.tidemark.core.catalog.Layout;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ public interface ShardStorage extends AutoCloseable {
 
     /** Returns the commits whose checksums match, and deletes everything else. Precedes every other call. */
     List<Commit> loadCommits() throws IOException;
+
+    /** Makes all writers index under {@code layout} from their next record on. Earlier documents need no change. It does not block. */
+    default void updateLayout(Layout layout, long definitionSeqNo) {}
 
     /** Opens a writer with the documents of {@code base}, or with none. It never modifies {@code base}. */
     ShardWriter openWriter(@Nullable Commit base) throws IOException;

@@ -39,7 +39,7 @@ class ShardApplierTest {
             new TaskScope(new Simulation(1).createLoop(), Assertions::fail),
             new ShardFilter(1, 1, HashRange.ALL),
             new StubReplica(),
-            new StreamPosition(0, null, History.EMPTY, 0, null),
+            new StreamPosition(0, null, History.EMPTY, 0, null, 0),
             null,
             new StubReplica());
 

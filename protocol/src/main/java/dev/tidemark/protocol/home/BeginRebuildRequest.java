@@ -4,7 +4,7 @@ package dev.tidemark.protocol.home;
  * Starts a rebuild from the JSON {@code body} of {@code POST /{index}/_rebuild}. The new generation is the index's target
  * generation in the response.
  *
- * @param expectedBeginSeqNo the {@code beginSeqNo} of the target generation from which {@code body} was derived, or 0
+ * @param expectedBeginSeqNo the {@code getTargetDefinitionSeqNo} of the index from which {@code body} was derived, or 0
  */
 public record BeginRebuildRequest(String indexName, byte[] body, long expectedBeginSeqNo)
         implements CatalogChange.OfIndex {

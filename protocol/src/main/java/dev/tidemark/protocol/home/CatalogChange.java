@@ -23,7 +23,11 @@ public sealed interface CatalogChange
                 UpdateSettingsRequest {
     /** A change of an existing index. */
     sealed interface OfIndex extends CatalogChange
-            permits OfRebuild, BeginRebuildRequest, DeleteIndexRequest, UpdateIndexSettingsRequest {
+            permits OfRebuild,
+                    BeginRebuildRequest,
+                    DeleteIndexRequest,
+                    UpdateDefinitionRequest,
+                    UpdateIndexSettingsRequest {
         String indexName();
 
         @Override

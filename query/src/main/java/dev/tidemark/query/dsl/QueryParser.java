@@ -51,6 +51,10 @@ public final class QueryParser {
         this.fieldQueries = new FieldQueries(nowMillis);
     }
 
+    public Schema getSchema() {
+        return schema;
+    }
+
     /** Returns whether the matches of a query that this parser has returned depend on {@code nowMillis}. */
     public boolean hasRelativeDates() {
         return fieldQueries.hasRelativeDates();

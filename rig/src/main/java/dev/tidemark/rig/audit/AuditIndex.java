@@ -20,7 +20,7 @@ final class AuditIndex {
     static final int LAYOUT_COUNT = 8;
 
     private static final int PADDING_BYTES = 300;
-    private static final int WORD_COUNT = 12;
+    static final int WORD_COUNT = 12;
     private static final int COLOR_COUNT = 6;
     private static final List<Integer> SHARD_COUNTS = List.of(3, 2, 5, 1, 4, 3, 6, 2);
     private static final List<String> MARKERS =

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The traffic of one audit, on a new index, from its creation to the final reads. */
 final class AuditSession implements AutoCloseable {
     private static final int FINAL_READ_CONCURRENCY = 64;
+    private static final long SYNONYM_INTERVAL_SECONDS = 3;
     private static final long REGION_ROLLBACK_INTERVAL_SECONDS = 2;
 
     final Recorder recorder = new Recorder();
@@ -40,7 +41,7 @@ final class AuditSession implements AutoCloseable {
     private final ReadClient readClient = new ReadClient(recorder, index);
     private final Traffic traffic;
     private final ChangeConsumers consumers;
-    private final ScheduledExecutorService rebuildScheduler = Executors.newScheduledThreadPool(2);
+    private final ScheduledExecutorService rebuildScheduler = Executors.newScheduledThreadPool(3);
 
     /** Creates the index, and returns once every gateway serves it. */
     AuditSession(RestClient client, List<URI> urls, AuditOptions options) throws IOException, InterruptedException {
@@ -103,6 +104,10 @@ final class AuditSession implements AutoCloseable {
     void startTraffic() {
         traffic.startRequests(gateways, options.writeRate, options.readRate);
         consumers.startRequests();
+        if (clusterVersion.isAtLeast(ClusterVersion.V0_4)) {
+            var _ = rebuildScheduler.scheduleWithFixedDelay(
+                    admin::updateSynonyms, 0, SYNONYM_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        }
         long intervalNanos = options.rebuildInterval.toNanos();
         if (intervalNanos > 0) {
             var _ = rebuildScheduler.scheduleWithFixedDelay(

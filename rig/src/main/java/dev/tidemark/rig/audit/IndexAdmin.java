@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +173,17 @@ final class IndexAdmin {
         boolean ended = List.of("active", "aborted", "failed")
                 .contains(rebuild.path("state").asString(""));
         return ended || rebuild.path("status").asInt(0) == 404 ? null : "the rebuild has not ended: " + rebuild;
+    }
+
+    /** Changes the synonyms of the ranked search, whose answers must still agree at each watermark. */
+    void updateSynonyms() {
+        int word = ThreadLocalRandom.current().nextInt(5, AuditIndex.WORD_COUNT);
+        JsonNode result = fetchJson("PUT", path + "/_settings?timeout=3s", """
+  {"analysis": {"filter": {"synonyms": {"type": "synonym_graph", "synonyms": ["w3, w%s"]}},
+    "analyzer": {"default_search": {"tokenizer": "standard", "filter": ["synonyms"]}}}}""".formatted(word));
+        int status = result.path("status").asInt(0);
+        recorder.checkNow(
+                Promise.RESPONSE_FORMAT, status != 400 && status != 500, "a change of synonyms returned " + result);
     }
 
     private void checkRebuildNotFailed(JsonNode rebuild) {

@@ -110,6 +110,7 @@ final class IndexNode {
     private Optional<List<DocumentRecord.Put>> readDocuments(ShardId shard, long seqNo) {
         return manager.acquireTick(shard, seqNo).map(acquired -> {
             try (HeldTick held = acquired.held()) {
+                checkers.read().checkLayout(shard, seqNo, acquired.layout());
                 return ((MemorySnapshot) held.snapshot()).listDocuments();
             }
         });

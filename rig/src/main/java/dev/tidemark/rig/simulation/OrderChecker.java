@@ -8,6 +8,7 @@ import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;
+import java.lang.ref.Reference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,7 @@ final class OrderChecker extends Checker {
                         || (document.indexId() == filter.indexId()
                                 && filter.range().contains(HashRange.hashId(document.id()))))
                 .map(record -> record instanceof CatalogRecord(var catalog)
-                        ? new CatalogRecord(catalog.withoutIndexes())
+                        ? new CatalogRecord(catalog.withoutDefinitions())
                         : record)
                 .toList();
         List<LogRecord> actual = batch.decodeRecords();

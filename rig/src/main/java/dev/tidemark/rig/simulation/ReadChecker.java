@@ -3,12 +3,14 @@ package dev.tidemark.rig.simulation;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadResult;
+import java.lang.ref.Reference;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -71,5 +73,16 @@ final class ReadChecker extends Checker {
             reportViolation(reader + " at " + tick + " has " + CommittedHistory.describeRecords(documents)
                     + ", expected " + CommittedHistory.describeRecords(expected));
         }
+    }
+
+    /** A replica answers under the mappings of the catalog at its tick. */
+    void checkLayout(ShardId shard, long seqNo, Layout layout) {
+        history.getCatalogAt(seqNo)
+                .findIndex(shard.indexId())
+                .flatMap(index -> index.findGeneration(shard.generation()))
+                .map(generation -> generation.layout().mappingsJson())
+                .filter(expected -> !expected.equals(layout.mappingsJson()))
+                .ifPresent(expected -> reportViolation(shard + " at seqNo " + seqNo + " has the mappings "
+                        + layout.mappingsJson() + ", expected " + expected));
     }
 }

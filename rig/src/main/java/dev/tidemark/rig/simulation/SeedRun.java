@@ -39,7 +39,7 @@ public record SeedRun(
         }
         Throwable failure = null;
         try {
-            runPhases(cluster);
+            runPhases(cluster, seed % 4 == 3);
         } catch (RuntimeException | AssertionError e) {
             failure = e;
         }
@@ -59,7 +59,7 @@ public record SeedRun(
                 + scenario + "\n  replay with: bin/tidemark simulate --first-seed " + seed + " --seeds 1 --trace";
     }
 
-    private static void runPhases(SimulatedCluster cluster) {
+    private static void runPhases(SimulatedCluster cluster, boolean updatesDefinitions) {
         Workload workload = new Workload(cluster);
         cluster.startNodes();
         workload.createIndex(Workload.MAIN_INDEX);
@@ -72,6 +72,9 @@ public record SeedRun(
                 .filter(_ -> cluster.getRandom().nextInt(3) == 0)
                 .forEach(workload::createIndex);
         workload.startClients();
+        if (updatesDefinitions) {
+            workload.startDefinitionUpdates();
+        }
         cluster.getSimulation().runFor(Duration.ofMillis(cluster.getRandom().nextInt(3_000)));
         new FaultInjector(cluster, workload).injectFaults();
         new Convergence(cluster, workload).awaitConvergence();

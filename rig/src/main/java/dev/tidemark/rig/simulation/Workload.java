@@ -26,6 +26,7 @@ import dev.tidemark.protocol.home.ReseedRequest;
 import dev.tidemark.protocol.home.RestoreIndexRequest;
 import dev.tidemark.protocol.home.RollBackRebuildRequest;
 import dev.tidemark.protocol.home.RollBackRegionRequest;
+import dev.tidemark.protocol.home.UpdateDefinitionRequest;
 import dev.tidemark.protocol.home.UpdateIndexSettingsRequest;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
@@ -47,6 +48,7 @@ final class Workload {
     private static final int HOT_ID_COUNT = 6;
     private static final int MAX_WRITE_INTERVAL_MS = 160;
     private static final int MAX_READ_INTERVAL_MS = 120;
+    private static final int MAX_DEFINITION_INTERVAL_MS = 2_000;
     private static final int MAX_PENDING_READ_COUNT = 2;
     private static final List<WriteOperation.Type> WRITE_TYPES = List.of(
             WriteOperation.Type.INDEX,
@@ -73,6 +75,16 @@ final class Workload {
         sendWrites(ID_COUNT);
         repeatTask(MAX_WRITE_INTERVAL_MS, () -> sendWrites(writing ? random.nextInt(1, 5) : 0));
         repeatTask(MAX_READ_INTERVAL_MS, this::sendRead);
+    }
+
+    /** Adds a field to an index about once a second, while writes continue. */
+    void startDefinitionUpdates() {
+        repeatTask(MAX_DEFINITION_INTERVAL_MS, () -> {
+            if (writing) {
+                String mappings = "{\"properties\":{\"field" + random.nextInt(1_000) + "\":{\"type\":\"long\"}}}";
+                callHome(new UpdateDefinitionRequest(selectIndexName(), "{}", mappings.getBytes(UTF_8)));
+            }
+        });
     }
 
     boolean isWriting() {
