@@ -20,8 +20,8 @@ public final class BitmapDocIds extends BucketedDocIds {
 
     @Override
     public void readDocIds(int fromIndex, int count, int minDocId, int[] docIds) throws IOException {
-        verifyBuckets(findBucket(fromIndex, minDocId), findBucket(fromIndex + count - 1, minDocId));
-        int bucket = findBucket(fromIndex, minDocId);
+        int bucket = findBucketGroup(fromIndex, minDocId, 0);
+        verifyBuckets(bucket, findBucketGroup(fromIndex + count - 1, minDocId, 0));
         long word = readWord(bucket);
         for (int index = readBucketStart(bucket); index < fromIndex; index++) {
             word &= word - 1;
@@ -46,6 +46,7 @@ public final class BitmapDocIds extends BucketedDocIds {
 
     @Override
     void verifyBuckets(int firstBucket, int lastBucket) throws IOException {
+        verifyDirectory(firstBucket, lastBucket);
         verifyValues(firstBucket, lastBucket + 1);
     }
 
@@ -61,7 +62,13 @@ public final class BitmapDocIds extends BucketedDocIds {
 
     /** Adds 1 to the element of {@code matchCounts} of each of the first {@code count} ascending {@code docIds} that has the term. */
     public void countMatches(int[] docIds, int count, int[] matchCounts) throws IOException {
-        verifyProbes(docIds, count, docIds[0], docIds[count - 1]);
+        if (areProbesSparse(count, docIds[0], docIds[count - 1])) {
+            for (int i = 0; i < count; i++) {
+                verifyValues(docIds[i] >>> WORD_SHIFT, (docIds[i] >>> WORD_SHIFT) + 1);
+            }
+        } else {
+            verifyValues(docIds[0] >>> WORD_SHIFT, (docIds[count - 1] >>> WORD_SHIFT) + 1);
+        }
         for (int i = 0; i < count; i++) {
             matchCounts[i] += (int) (readWord(docIds[i] >>> WORD_SHIFT) >>> docIds[i]) & 1;
         }

@@ -11,8 +11,8 @@ import org.apache.lucene.util.Constants;
  * of each bucket's first posting, followed by {@code docFreq}.
  */
 abstract sealed class BucketedDocIds implements DocIdList permits IntDocIds, ShortDocIds, BitmapDocIds {
-    /** Reads that are this far apart verify their own blocks, instead of all blocks between them. */
-    static final int MIN_POSTINGS_PER_SEPARATE_PROBE = 1024;
+    /** Probes that are this far apart verify their own blocks, instead of all blocks between them. */
+    private static final int MIN_BUCKETS_PER_SEPARATE_PROBE = 64;
 
     /** Without the optimizing compiler, each vector is an object. */
     static final boolean USES_VECTORS = !Constants.IS_CLIENT_VM;
@@ -27,10 +27,12 @@ abstract sealed class BucketedDocIds implements DocIdList permits IntDocIds, Sho
     final int bucketCount;
     private final int valueBytes;
     private final RangeVerifier verifier;
+    private final RangeVerifier directoryVerifier;
 
     BucketedDocIds(MemorySegment memory, long offset, DocIdLayout layout, RangeVerifier verifier) {
         this.memory = memory;
         this.verifier = verifier;
+        directoryVerifier = verifier.createSibling();
         valueBytes = layout.getValueBytes();
         shift = layout.shift();
         bucketCount = layout.bucketCount();
@@ -55,10 +57,12 @@ abstract sealed class BucketedDocIds implements DocIdList permits IntDocIds, Sho
         findVerifiedIndexes(docIds, count, indexes);
     }
 
-    final void verifyProbes(int[] docIds, int count, int minDocId, int maxDocId) throws IOException {
+    final boolean areProbesSparse(int count, int minDocId, int maxDocId) {
+        return (maxDocId - minDocId) >>> shift > (long) count * MIN_BUCKETS_PER_SEPARATE_PROBE;
+    }
 
-        int spannedPostingCount = readBucketStart(maxDocId >>> shift) - readBucketStart(minDocId >>> shift);
-        if (spannedPostingCount > (long) count * MIN_POSTINGS_PER_SEPARATE_PROBE) {
+    private void verifyProbes(int[] docIds, int count, int minDocId, int maxDocId) throws IOException {
+        if (areProbesSparse(count, minDocId, maxDocId)) {
             for (int i = 0; i < count; i++) {
                 verifyBuckets(docIds[i] >>> shift, docIds[i] >>> shift);
             }
@@ -71,7 +75,14 @@ abstract sealed class BucketedDocIds implements DocIdList permits IntDocIds, Sho
     abstract void findVerifiedIndexes(int[] docIds, int count, int[] indexes);
 
     void verifyBuckets(int firstBucket, int lastBucket) throws IOException {
+        verifyDirectory(firstBucket, lastBucket + 1);
         verifyValues(readBucketStart(firstBucket), readBucketStart(lastBucket + 1));
+    }
+
+    final void verifyDirectory(int firstBucket, int lastBucket) throws IOException {
+        directoryVerifier.verifyBytes(
+                directoryOffset + (long) firstBucket * Integer.BYTES,
+                directoryOffset + (lastBucket + 1L) * Integer.BYTES);
     }
 
     final void verifyValues(int fromIndex, int toIndex) throws IOException {
@@ -81,25 +92,28 @@ abstract sealed class BucketedDocIds implements DocIdList permits IntDocIds, Sho
     /** Returns the number of postings before {@code docId}, which is in {@code bucket}. */
     abstract int findCeilingIndex(int bucket, int docId);
 
+    /** The entry of {@code bucket} must be verified. */
     final int readBucketStart(int bucket) {
         return memory.get(INT_LAYOUT, directoryOffset + (long) bucket * Integer.BYTES);
     }
 
-    /** As {@link #readBucketStart}, but {@code bucket} may exceed the segment. */
-    final int readClampedBucketStart(int bucket) {
-        return readBucketStart(Math.min(bucket, bucketCount));
+    /** As {@link #readBucketStart}, but it verifies the entry, and {@code bucket} may exceed the segment. */
+    final int readClampedBucketStart(int bucket) throws IOException {
+        int clampedBucket = Math.min(bucket, bucketCount);
+        verifyDirectory(clampedBucket, clampedBucket);
+        return readBucketStart(clampedBucket);
     }
 
-    /** Returns the bucket of the posting at {@code index}, by an exponential search from that of {@code minDocId}. */
-    final int findBucket(int index, int minDocId) {
-        int bucket = minDocId >>> shift;
+    /** Returns the group of {@code 1 << groupShift} buckets with the posting at {@code index}, by an exponential search from that of {@code minDocId}. */
+    final int findBucketGroup(int index, int minDocId, int groupShift) throws IOException {
+        int group = minDocId >>> (shift + groupShift);
         int step = 1;
-        for (; readClampedBucketStart(bucket + step) <= index; step <<= 1) {
-            bucket += step;
+        for (; readClampedBucketStart((group + step) << groupShift) <= index; step <<= 1) {
+            group += step;
         }
         for (step >>= 1; step > 0; step >>= 1) {
-            bucket += readClampedBucketStart(bucket + step) <= index ? step : 0;
+            group += readClampedBucketStart((group + step) << groupShift) <= index ? step : 0;
         }
-        return bucket;
+        return group;
     }
 }

@@ -63,7 +63,6 @@ record DocIdLayout(Encoding encoding, int docFreq, int shift, int bucketCount) {
         return getDirectoryBytes() + (long) (encoding == Encoding.BITMAP ? bucketCount : docFreq) * getValueBytes();
     }
 
-    /** The directory must be verified already. */
     DocIdList openList(MemorySegment memory, long offset, RangeVerifier verifier) {
         return switch (encoding) {
             case INTS -> new IntDocIds(memory, offset, this, verifier);

@@ -4,7 +4,6 @@ import static dev.tidemark.index.postings.MappedFile.LONG_LAYOUT;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.ImpactsEnum;
@@ -33,10 +32,11 @@ public final class MappedPostings {
             .mapToLong(MappedPostings::markFirstBits)
             .toArray();
 
-    private static final int CACHE_LINE_BYTES = 64;
+    /** Reads of impacts that are this far apart verify their own blocks, instead of all blocks between them. */
+    private static final int MIN_POSTINGS_PER_SEPARATE_READ = 1024;
 
     /** The file has at least this much padding. */
-    private static final int MAX_PREFETCHED_BYTES = 4 * CACHE_LINE_BYTES;
+    private static final int MAX_PREFETCHED_BYTES = 4 * Prefetcher.CACHE_LINE_BYTES;
 
     private final MappedTerms.SegmentFiles files;
     private final MemorySegment memory;
@@ -88,6 +88,11 @@ public final class MappedPostings {
         return header.docFreq();
     }
 
+    /** Returns the mean number of postings among {@code docCount} documents. */
+    public long estimatePostingCount(int docCount) {
+        return (long) docCount * header.docFreq() / files.maxDoc();
+    }
+
     /** Returns a number that no other list of the segment has. */
     public long getOffset() {
         return header.listOffset();
@@ -101,19 +106,14 @@ public final class MappedPostings {
         return docIds;
     }
 
-    /** Loads the first cache lines of a list with frequencies; a keyword's list is often not read. The result is meaningless. */
-    int prefetchStart() {
-        if (!MappedPostingsFormat.hasFrequencies(options)) {
-            return 0;
+    /** Loads the first cache lines of a list with frequencies; a keyword's list is often not read. */
+    void prefetchStart(Prefetcher prefetcher) {
+        if (MappedPostingsFormat.hasFrequencies(options)) {
+            // The additional line covers the directory, the block entries and the alignment.
+            long byteCount =
+                    (long) header.docFreq() * Character.BYTES + header.getImpactBytes() + Prefetcher.CACHE_LINE_BYTES;
+            prefetcher.addRange(files.lists(), header.listOffset(), Math.min(MAX_PREFETCHED_BYTES, byteCount));
         }
-        long byteCount =
-                Math.min(MAX_PREFETCHED_BYTES, (long) header.docFreq() * Character.BYTES + header.getImpactBytes());
-        files.lists().loadRange(header.listOffset(), byteCount);
-        int sum = 0;
-        for (long offset = 0; offset < byteCount; offset += CACHE_LINE_BYTES) {
-            sum += memory.get(ValueLayout.JAVA_BYTE, header.listOffset() + offset);
-        }
-        return sum;
     }
 
     private DocIdList openList() throws IOException {
@@ -126,7 +126,7 @@ public final class MappedPostings {
         long byteCount = blocksOffset + blockCount * Long.BYTES - offset;
         MappedFile file = files.lists();
         if (byteCount > RecordChecksums.MAX_LIST_BYTES) {
-            file.verifyRange(offset, layout.getDirectoryBytes());
+
             impactVerifier = new RangeVerifier(file);
             blockVerifier = new RangeVerifier(file);
             return layout.openList(memory, offset, new RangeVerifier(file));
@@ -180,8 +180,7 @@ public final class MappedPostings {
 
     /** Replaces each of the first {@code count} ascending {@code indexes} with its posting's impact. */
     public void readImpacts(int[] indexes, int count) throws IOException {
-        if (count > 0
-                && indexes[count - 1] - indexes[0] <= (long) count * BucketedDocIds.MIN_POSTINGS_PER_SEPARATE_PROBE) {
+        if (count > 0 && indexes[count - 1] - indexes[0] <= (long) count * MIN_POSTINGS_PER_SEPARATE_READ) {
             verifyImpacts(indexes[0], indexes[count - 1] + 1);
         } else {
             for (int i = 0; i < count; i++) {

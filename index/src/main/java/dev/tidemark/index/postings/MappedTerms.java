@@ -39,41 +39,34 @@ public final class MappedTerms extends Terms {
     public static @Nullable MappedPostings[] findPostings(@Nullable MappedTerms[] fields, BytesRef[] terms)
             throws IOException {
         int[] hashes = new int[fields.length];
-        long[] offsets = new long[fields.length];
+        Prefetcher prefetcher = new Prefetcher();
         for (int i = 0; i < fields.length; i++) {
             MappedTerms field = fields[i];
             hashes[i] = i > 0 && terms[i] == terms[i - 1] ? hashes[i - 1] : FieldHeader.hashTerm(terms[i]);
-            offsets[i] = field == null ? 0 : field.dictionary.getBucketOffset(hashes[i]);
+            if (field != null) {
+                field.dictionary.prefetchBucket(hashes[i], prefetcher);
+            }
         }
-        prefetchOffsets(fields, offsets);
+        prefetcher.loadLines();
         for (int i = 0; i < fields.length; i++) {
             MappedTerms field = fields[i];
-            offsets[i] = field == null ? 0 : field.dictionary.guessEntryOffset(hashes[i]);
+            if (field != null) {
+                field.dictionary.prefetchEntry(hashes[i], prefetcher);
+            }
         }
-        prefetchOffsets(fields, offsets);
+        prefetcher.loadLines();
         @Nullable MappedPostings[] lists = new MappedPostings[fields.length];
         TermDictionary.Entry entry = new TermDictionary.Entry();
         for (int i = 0; i < fields.length; i++) {
             MappedTerms field = fields[i];
             if (field != null && field.dictionary.findEntry(terms[i], hashes[i], entry)) {
-                lists[i] = field.openPostings(entry);
+                MappedPostings list = field.openPostings(entry);
+                list.prefetchStart(prefetcher);
+                lists[i] = list;
             }
         }
-        for (int i = 0; i < fields.length; i++) {
-            MappedPostings list = lists[i];
-            offsets[i] = list == null ? 0 : list.prefetchStart();
-        }
+        prefetcher.loadLines();
         return lists;
-    }
-
-    /** Overwrites {@code offsets}, because the compiler would remove a load whose result is unused. */
-    private static void prefetchOffsets(@Nullable MappedTerms[] fields, long[] offsets) {
-        for (int i = 0; i < fields.length; i++) {
-            MappedTerms field = fields[i];
-            if (field != null && offsets[i] != 0) {
-                offsets[i] = field.dictionary.prefetchByte(offsets[i]);
-            }
-        }
     }
 
     /**

@@ -3,7 +3,7 @@ package dev.tidemark.index.postings;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 
-/** Verifies one part of a list as it is read. It remembers the blocks of the last range. Not thread-safe. */
+/** Verifies one part of a list as it is read. It remembers the last consecutive blocks. Not thread-safe. */
 final class RangeVerifier {
     /** For bytes that are already verified. It never changes. */
     static final RangeVerifier VERIFIED = new RangeVerifier(() -> MemorySegment.NULL, Long.MAX_VALUE);
@@ -23,6 +23,11 @@ final class RangeVerifier {
         this.verifiedEnd = verifiedEnd;
     }
 
+    /** Returns a verifier for another part of the same list. */
+    RangeVerifier createSibling() {
+        return equals(VERIFIED) ? VERIFIED : new RangeVerifier(file);
+    }
+
     void verifyBytes(long startOffset, long endOffset) throws IOException {
         if (startOffset < verifiedStart || endOffset > verifiedEnd) {
             verifyBlocks(startOffset & -BLOCK_BYTES, (endOffset + BLOCK_BYTES - 1) & -BLOCK_BYTES);
@@ -31,7 +36,8 @@ final class RangeVerifier {
 
     private void verifyBlocks(long startOffset, long endOffset) throws IOException {
         file.verifyRange(startOffset, endOffset - startOffset);
-        verifiedStart = startOffset;
-        verifiedEnd = endOffset;
+        boolean adjacent = startOffset <= verifiedEnd && endOffset >= verifiedStart;
+        verifiedStart = adjacent ? Math.min(verifiedStart, startOffset) : startOffset;
+        verifiedEnd = adjacent ? Math.max(verifiedEnd, endOffset) : endOffset;
     }
 }

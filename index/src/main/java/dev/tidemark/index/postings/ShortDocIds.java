@@ -41,7 +41,7 @@ final class ShortDocIds extends BucketedDocIds {
     public void readDocIds(int fromIndex, int count, int minDocId, int[] docIds) throws IOException {
         verifyValues(fromIndex, fromIndex + count);
         int chunkShift = Character.SIZE - shift;
-        int chunk = findBucket(fromIndex, minDocId) >>> chunkShift;
+        int chunk = findBucketGroup(fromIndex, minDocId, chunkShift);
         for (int start = 0; start < count; chunk++) {
             int end = Math.min(count, readClampedBucketStart((chunk + 1) << chunkShift) - fromIndex);
             int highBits = chunk << Character.SIZE;

@@ -18,6 +18,8 @@ final class TermDictionary {
     /** The cache misses of about this many candidates overlap. */
     private static final int CANDIDATES_PER_BATCH = 64;
 
+    private static final int TYPICAL_ENTRY_BYTES = 36;
+
     private final MappedFile file;
     private final MemorySegment memory;
     private final FieldHeader field;
@@ -48,18 +50,16 @@ final class TermDictionary {
         memory = file.getMemory();
     }
 
-    long getBucketOffset(int hash) {
+    private long getBucketOffset(int hash) {
         return field.bucketsOffset() + field.computeBucketOffset(hash);
     }
 
-    /** Loads the cache line at {@code offset}. The result is not verified. */
-    byte prefetchByte(long offset) {
-        file.loadRange(offset, 1);
-        return memory.get(ValueLayout.JAVA_BYTE, offset);
+    void prefetchBucket(int hash, Prefetcher prefetcher) {
+        prefetcher.addRange(file, getBucketOffset(hash), 1);
     }
 
-    /** Returns the offset of an entry that {@link #findEntry} may read for {@code hash}, or 0. It is not verified. */
-    long guessEntryOffset(int hash) {
+    /** Adds the entry, if any, that {@link #findEntry} will probably read for {@code hash}. */
+    void prefetchEntry(int hash, Prefetcher prefetcher) {
         long bucketOffset = getBucketOffset(hash);
         long result = 0;
         for (int index = 0; index < FieldHeader.SLOTS_PER_BUCKET; index++) {
@@ -67,7 +67,16 @@ final class TermDictionary {
             long entryOffset = FieldHeader.decodeEntryOffset(slot);
             result = slot == FieldHeader.encodeSlot(hash, entryOffset) ? entryOffset : result;
         }
-        return Math.min(result, field.bucketsOffset());
+        if (result != 0) {
+            prefetchEntryAt(result, prefetcher);
+        }
+    }
+
+    /** {@code offset} is not verified. */
+    private void prefetchEntryAt(long offset, Prefetcher prefetcher) {
+        long start = Math.min(offset, field.bucketsOffset());
+        long lineStart = start & -Prefetcher.CACHE_LINE_BYTES;
+        prefetcher.addRange(file, lineStart, start - lineStart + TYPICAL_ENTRY_BYTES);
     }
 
     /** Reads the entry of {@code term} into {@code entry}, or returns false and leaves it undefined. */
@@ -172,9 +181,11 @@ final class TermDictionary {
         for (int i = 0; i < count; i++) {
             offsets[i] = readEntryOffset(ordinals[i]);
         }
-        for (int i = 0; i < count; i++) {
-            offsets[i] = prefetchByte(Math.min(offsets[i], field.bucketsOffset()));
+        Prefetcher prefetcher = new Prefetcher();
+        for (long offset : offsets) {
+            prefetchEntryAt(offset, prefetcher);
         }
+        prefetcher.loadLines();
         Entry entry = new Entry();
         for (int i = 0; i < count; i++) {
             visitor.accept(readEntry(ordinals[i], entry), ordinals[i]);

@@ -133,9 +133,7 @@ final class SegmentSearch {
         void searchDocuments() throws IOException {
             maybeCountMatches();
             int[] docIds = workspace.ints.acquireElement();
-            int batchSize = candidates.lacksThreshold() || (candidates.isBestFirst() && !needsEveryMatch())
-                    ? FIRST_BATCH_SIZE
-                    : Workspace.BATCH_SIZE;
+            int batchSize = chooseFirstBatchSize();
             long readCost = 0;
             long openingCost = 0;
             while (matcher != null && hasRemainder()) {
@@ -160,6 +158,15 @@ final class SegmentSearch {
                 batchSize = Math.min(GROWTH_FACTOR * batchSize, Workspace.BATCH_SIZE);
             }
             workspace.ints.releaseElement();
+        }
+
+        private int chooseFirstBatchSize() {
+            boolean endsEarly = candidates.lacksThreshold() || (candidates.isBestFirst() && !needsEveryMatch());
+            return endsEarly
+                            && matcher != null
+                            && matcher.estimateMatchCount(getRemainder()) > GROWTH_FACTOR * FIRST_BATCH_SIZE
+                    ? FIRST_BATCH_SIZE
+                    : Workspace.BATCH_SIZE;
         }
 
         /** Counts without listing the matches if the matcher can. The ranking then reads only the competitive ones. */

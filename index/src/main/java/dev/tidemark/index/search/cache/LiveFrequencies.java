@@ -22,8 +22,13 @@ final class LiveFrequencies {
     private static final int MIN_CACHED_DOC_FREQ = 256;
 
     private static final int POSTINGS_PER_PROBE = 4;
+
+    /** Each tick has its own copy of the live bits, so counting misses the processor's cache once for each line of them. */
+    private static final int PROBES_PER_CACHE_LINE = 2;
+
+    private static final int DOCS_PER_CACHE_LINE = 512;
     private static final int POSTINGS_PER_CURSOR_PROBE = 64;
-    private static final int MAX_PROBE_COUNT = 1 << 13;
+    private static final int MAX_PROBE_COUNT = 1 << 14;
     private static final int POSTINGS_PER_BATCH = 1024;
 
     /** A used slot takes about 40 bytes, so the table takes at most half a percent of the heap. */
@@ -61,10 +66,13 @@ final class LiveFrequencies {
     private LiveFrequencies() {}
 
     static int countLiveDocuments(SegmentState state, MappedPostings postings) throws IOException {
-        Postings counter = new MappedCounter(postings, state.getContent().getMaxDoc());
+        int maxDoc = state.getContent().getMaxDoc();
+        Postings counter = new MappedCounter(postings, maxDoc);
+        int maxProbeCount = postings.getDocFreq() / POSTINGS_PER_PROBE
+                + PROBES_PER_CACHE_LINE * Math.min(postings.getDocFreq(), maxDoc / DOCS_PER_CACHE_LINE);
         return postings.getDocFreq() < MIN_CACHED_DOC_FREQ
                 ? counter.countLiveDocuments(Objects.requireNonNull(state.getLiveWords()))
-                : updateCount(state, postings.getOffset(), counter, postings.getDocFreq() / POSTINGS_PER_PROBE);
+                : updateCount(state, postings.getOffset(), counter, maxProbeCount);
     }
 
     /** {@code cursor} is at a term of a segment in memory or in an older format. */

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the functions of a {@link FunctionPlan} in one segment, each for a whole batch. Not thread-safe. */
 final class FunctionEvaluator {
-    /** Replaces the inner score of a document whose remaining functions need no evaluation. */
-    private static final float PRUNED = -1;
 
     private final Workspace workspace;
     private final ScoreFormula formula;
@@ -58,41 +56,43 @@ final class FunctionEvaluator {
 
     /** Replaces the inner query's {@code scores} with the final ones, or with 0 where they are below the minimum. */
     void applyFunctions(int[] docIds, int count, Bounds bounds, float[] scores) throws IOException {
-        int[] candidates = workspace.ints.acquireElement();
-        int[] indexes = workspace.ints.acquireElement();
-        float[] queryScores = workspace.floats.acquireElement();
-        int candidateCount = 0;
-        for (int i = 0; i < count; i++) {
-            candidates[candidateCount] = docIds[i];
-            indexes[candidateCount] = i;
-            queryScores[candidateCount] = scores[i];
-            candidateCount += scores[i] >= bounds.minQueryScore() ? 1 : 0;
-        }
+        Candidates candidates = new Candidates(docIds, count, scores, bounds.minQueryScore());
         Arrays.fill(scores, 0, count, 0);
-        double[] factors = workspace.doubles.acquireElement();
-        if (candidateCount > 0) {
-            computeFactors(candidates, candidateCount, queryScores, bounds, factors);
+        for (int i = 0; i < functions.size() && candidates.count > 0; i++) {
+            workspace.maybeCheckDeadline();
+            candidates.applyFunction(functions.get(i));
+            double maxRemainder =
+                    bounds.minScore() > 0 ? computeMaxRemainder(functions.get(i), bounds.maxValues()) : Double.NaN;
+            if (maxRemainder >= 0) {
+                candidates.retainCompetitive(
+                        maxRemainder, bounds.minScore() * (1 - Plan.ROUNDING_MARGIN) - Float.MIN_VALUE);
+            }
         }
-        for (int i = 0; i < candidateCount; i++) {
-            scores[indexes[i]] = queryScores[i] == PRUNED ? 0 : formula.computeScore(queryScores[i], factors[i]);
-        }
-        workspace.doubles.releaseElement();
-        workspace.floats.releaseElement();
-        workspace.ints.releaseElement();
-        workspace.ints.releaseElement();
+        candidates.finishScores(scores);
     }
 
-    private void computeFactors(int[] docIds, int count, float[] queryScores, Bounds bounds, double[] factors)
-            throws IOException {
-        int[] functionCounts = workspace.ints.acquireElement();
-        int[] matchCounts = workspace.ints.acquireElement();
-        double[] weightSums = workspace.doubles.acquireElement();
-        long[] arguments = workspace.longs.acquireElement();
-        Arrays.fill(functionCounts, 0, count, 0);
-        Arrays.fill(weightSums, 0, count, 0);
-        boolean firstOnly = formula.functionMode() == ScoreFormula.FunctionMode.FIRST;
-        for (SegmentFunction function : functions) {
-            workspace.maybeCheckDeadline();
+    /** The documents of one batch that can still reach the minimum score, with the results of the functions so far. */
+    private final class Candidates {
+        private final int[] docIds = workspace.ints.acquireElement();
+        private final int[] batchIndexes = workspace.ints.acquireElement();
+        private final int[] functionCounts = workspace.ints.acquireElement();
+        private final float[] queryScores = workspace.floats.acquireElement();
+        private final double[] factors = workspace.doubles.acquireElement();
+        private final double[] weightSums = workspace.doubles.acquireElement();
+        private int count;
+
+        Candidates(int[] batch, int batchSize, float[] scores, double minQueryScore) {
+            count = IntBatches.selectByScore(batch, batchSize, scores, minQueryScore, docIds, batchIndexes);
+            for (int i = 0; i < count; i++) {
+                queryScores[i] = scores[batchIndexes[i]];
+            }
+            Arrays.fill(functionCounts, 0, count, 0);
+            Arrays.fill(weightSums, 0, count, 0);
+        }
+
+        void applyFunction(SegmentFunction function) throws IOException {
+            int[] matchCounts = workspace.ints.acquireElement();
+            long[] arguments = workspace.longs.acquireElement();
             Arrays.fill(matchCounts, 0, count, function.filter() == null ? 1 : 0);
             if (function.filter() != null) {
                 function.filter().countMatches(docIds, count, matchCounts);
@@ -100,29 +100,50 @@ final class FunctionEvaluator {
             if (function.column() != null) {
                 function.column().readValues(docIds, count, 0, arguments);
             }
-            double maxRemainder =
-                    bounds.minScore() > 0 ? computeMaxRemainder(function, bounds.maxValues()) : Double.NaN;
+            boolean firstOnly = formula.functionMode() == ScoreFormula.FunctionMode.FIRST;
             float weight = function.definition().weight();
             for (int i = 0; i < count; i++) {
-                if (matchCounts[i] > 0 && queryScores[i] != PRUNED && !(firstOnly && functionCounts[i] > 0)) {
+                if (matchCounts[i] > 0 && !(firstOnly && functionCounts[i] > 0)) {
                     double value = computeValue(function, docIds[i], arguments[i]) * weight;
                     factors[i] = functionCounts[i]++ == 0 ? value : formula.accumulateValue(factors[i], value);
                     weightSums[i] += weight;
-                    if (maxRemainder >= 0
-                            && formula.computeScore(queryScores[i], formula.accumulateValue(factors[i], maxRemainder))
-                                    < bounds.minScore() * (1 - Plan.ROUNDING_MARGIN) - Float.MIN_VALUE) {
-                        queryScores[i] = PRUNED;
-                    }
                 }
             }
+            workspace.longs.releaseElement();
+            workspace.ints.releaseElement();
         }
-        for (int i = 0; i < count; i++) {
-            factors[i] = formula.computeFactor(factors[i], functionCounts[i], weightSums[i]);
+
+        /** Drops the documents that stay below {@code minScore} if the later functions together yield {@code maxRemainder}. */
+        void retainCompetitive(double maxRemainder, double minScore) {
+            int retainedCount = 0;
+            for (int i = 0; i < count; i++) {
+                boolean pruned = functionCounts[i] > 0
+                        && formula.computeScore(queryScores[i], formula.accumulateValue(factors[i], maxRemainder))
+                                < minScore;
+                docIds[retainedCount] = docIds[i];
+                batchIndexes[retainedCount] = batchIndexes[i];
+                functionCounts[retainedCount] = functionCounts[i];
+                queryScores[retainedCount] = queryScores[i];
+                factors[retainedCount] = factors[i];
+                weightSums[retainedCount] = weightSums[i];
+                retainedCount += pruned ? 0 : 1;
+            }
+            count = retainedCount;
         }
-        workspace.longs.releaseElement();
-        workspace.doubles.releaseElement();
-        workspace.ints.releaseElement();
-        workspace.ints.releaseElement();
+
+        /** Writes the final scores by their indexes in the batch, and releases the arrays. */
+        void finishScores(float[] scores) {
+            for (int i = 0; i < count; i++) {
+                scores[batchIndexes[i]] = formula.computeScore(
+                        queryScores[i], formula.computeFactor(factors[i], functionCounts[i], weightSums[i]));
+            }
+            workspace.doubles.releaseElement();
+            workspace.doubles.releaseElement();
+            workspace.floats.releaseElement();
+            workspace.ints.releaseElement();
+            workspace.ints.releaseElement();
+            workspace.ints.releaseElement();
+        }
     }
 
     /** Returns a bound of the sum or product of the functions after {@code function}; NaN in other modes, or for the last one. */

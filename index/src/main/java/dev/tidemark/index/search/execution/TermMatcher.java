@@ -5,6 +5,7 @@ import dev.tidemark.index.postings.DocIdList;
 import dev.tidemark.index.postings.MappedPostings;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The mapped postings of a term. When it leads, it omits those that score below a minimum. */
@@ -124,6 +125,10 @@ final class TermMatcher extends Matcher {
 
     @Override
     public int retainMatches(int[] docIds, int count) throws IOException {
+        if (postings.getDocIds() instanceof BitmapDocIds) {
+            // Counting reads no directory.
+            return new CountingMatcher(List.of(this), 1, 1, 0).retainMatches(docIds, count);
+        }
         int[] indexes = workspace.ints.acquireElement();
         int[] batchIndexes = workspace.ints.acquireElement();
         int matchCount = trySearchBatch(docIds, count, batchIndexes, indexes);
@@ -184,7 +189,7 @@ final class TermMatcher extends Matcher {
 
     /** As {@link #findPostings}, but returns -1 if probing the list is cheaper. */
     private int trySearchBatch(int[] docIds, int count, int[] batchIndexes, int[] postingIndexes) throws IOException {
-        if (count < MIN_LOCATED_COUNT) {
+        if (count < MIN_LOCATED_COUNT || postings.estimatePostingCount(docIds[count - 1] - docIds[0]) > count) {
             return -1;
         }
         int fromIndex = findIndex(docIds[0]);
