@@ -33,17 +33,25 @@ final class GroupDirectory {
         }
     }
 
-    /** Returns the first slot whose key is at least {@code key}. Ordinals have few gaps, which leaves a short binary search. */
-    int findStartSlot(int key) {
-        int low = Math.clamp((long) key - gapCount, 0, groupCount);
-        for (int high = Math.min(key, groupCount); low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (SortedKeys.decodeCode(entries.getValue(middle)) < key) {
-                low = middle + 1;
-            } else {
-                high = middle;
+    /**
+     * Replaces each of {@code keys} with the first slot whose key is at least that. The binary searches advance together, so
+     * that their cache misses overlap. Ordinals have few gaps, which leaves them few steps.
+     */
+    void findStartSlots(int[] keys) {
+        int[] positions = new int[keys.length];
+        int rangeLength = Math.min(gapCount, groupCount);
+        for (int i = 0; i < keys.length; i++) {
+            positions[i] = Math.clamp((long) keys[i] - gapCount, 0, groupCount - rangeLength);
+        }
+        for (int length = rangeLength + 1; length > 1; length -= length >> 1) {
+            int half = length >> 1;
+            for (int i = 0; i < keys.length; i++) {
+                long difference = SortedKeys.decodeCode(entries.getValue(positions[i] + half - 1)) - keys[i];
+                positions[i] += half & (int) (difference >> (Long.SIZE - 1));
             }
         }
-        return low == groupCount ? slotCount : SortedKeys.decodeDocId(entries.getValue(low));
+        for (int i = 0; i < keys.length; i++) {
+            keys[i] = positions[i] == groupCount ? slotCount : SortedKeys.decodeDocId(entries.getValue(positions[i]));
+        }
     }
 }

@@ -33,7 +33,14 @@ public final class GroupedCopy {
 
         /** Returns the first slot of the rows with at least {@code key}. Those with {@code key} end at the first slot of {@code key + 1}. */
         public int getStartSlot(int key) {
-            return groups.findStartSlot(key);
+            int[] keys = {key};
+            findStartSlots(keys);
+            return keys[0];
+        }
+
+        /** Replaces each of {@code keys} with its {@link #getStartSlot}. */
+        public void findStartSlots(int[] keys) {
+            groups.findStartSlots(keys);
         }
     }
 

@@ -4,7 +4,7 @@ import java.util.function.IntToLongFunction;
 
 /**
  * Searches ascending values. Evenly spread ones take about three cache misses, where a binary search takes one for each
- * level. Any others take at most twice the reads of a binary search.
+ * level. Any others take at most about twice the reads of a binary search.
  */
 public final class InterpolationSearch {
     private static final int CORRECTION_COUNT = 3;

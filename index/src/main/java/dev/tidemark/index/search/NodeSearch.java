@@ -1,7 +1,6 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.Json;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.aggregation.AggregationPass;
 import dev.tidemark.index.search.cache.CachedShard;
@@ -9,17 +8,14 @@ import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.execution.QueryPlanner;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.search.sort.HitOrder;
-import dev.tidemark.index.search.sort.SortParser;
 import dev.tidemark.index.search.sort.TopHitsCollector;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
 import dev.tidemark.index.view.ShardView;
-import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.protocol.shard.ShardSearchResponse;
 import dev.tidemark.query.SearchDefinition;
 import dev.tidemark.query.SearchLimits;
 import dev.tidemark.query.aggregation.KeyPattern;
-import dev.tidemark.query.dsl.QueryParser;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -50,7 +46,7 @@ final class NodeSearch {
     private final SearchDeadline deadline;
     private final FetchBudget fetchBudget;
     private final AggregationCache aggregationCache;
-    private final Schema schema;
+    private final ParsedSearch parsed;
     private final SearchDefinition search;
     private final List<ShardView> views;
     private final List<Segment> segments;
@@ -62,6 +58,7 @@ final class NodeSearch {
 
     NodeSearch(
             ShardSearchRequest request,
+            ParsedSearch parsed,
             List<ShardView> views,
             List<Segment> segments,
             SearchLimits limits,
@@ -73,9 +70,8 @@ final class NodeSearch {
         this.request = request;
         this.limits = limits;
         this.deadline = deadline;
-        schema = Schema.of(views.getFirst().getLayout());
-        search =
-                SearchDefinition.parseSearch(Json.MAPPER.readTree(request.body()), schema, limits, request.nowMillis());
+        this.parsed = parsed;
+        search = parsed.definition();
         share = (double) views.size() / views.getFirst().getLayout().shardCount();
         this.views = views;
         this.segments = segments;
@@ -89,18 +85,16 @@ final class NodeSearch {
             if (request.fetch() != null) {
                 return fetchHits(request.fetch());
             }
-            QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis());
-            Query query = parser.parseQuery(search.query());
-            Query postFilter = search.postFilter() == null ? null : parser.parseQuery(search.postFilter());
+
             UnmappedFieldCheck unmappedFields =
                     new UnmappedFieldCheck(views, request.pendingMappingFilter() != null, deadline);
             if (search.hitFields().details() != null) {
                 unmappedFields.checkPatterns(
-                        schema, search.hitFields().details().getFieldPatterns());
+                        parsed.schema(), search.hitFields().details().getFieldPatterns());
             }
-            ShardSearchResponse response = executeQueries(parser, query, postFilter, parseOrder());
+            ShardSearchResponse response = executeQueries(parsed.query(), parsed.postFilter(), parsed.order());
             // The filters of aggregations are parsed during the execution.
-            unmappedFields.checkPatterns(schema, parser.getFieldPatterns());
+            unmappedFields.checkPatterns(parsed.schema(), parsed.parser().getFieldPatterns());
             return response;
         } catch (IllegalArgumentException e) {
             // Lucene rejects some queries only when it rewrites them, such as boosts whose product overflows.
@@ -115,21 +109,16 @@ final class NodeSearch {
         }
     }
 
-    private HitOrder parseOrder() {
-        return new SortParser(schema).parseOrder(search.sort(), search.searchAfter());
-    }
-
     private ShardSearchResponse fetchHits(ShardSearchRequest.Fetch fetch) {
-        HitOrder order = parseOrder();
+        HitOrder order = parsed.order();
         List<byte[]> jsons = renderHits(HitAddresses.resolveHits(fetch, order, segments), order);
         return new ShardSearchResponse(0, false, Float.NaN, fetch.hitKeys(), jsons, new byte[0], List.of());
     }
 
-    private ShardSearchResponse executeQueries(
-            QueryParser parser, Query query, @Nullable Query postFilter, HitOrder order) {
+    private ShardSearchResponse executeQueries(Query query, @Nullable Query postFilter, HitOrder order) {
         KeyPattern.compilePatterns(search.keyPatterns(), deadline::throwIfExpired, fetchBudget::addWorkingBytes);
         NodeAggregations aggregations = new NodeAggregations(
-                parser,
+                parsed.parser(),
                 this::getPlanner,
                 limits,
                 fetchBudget,

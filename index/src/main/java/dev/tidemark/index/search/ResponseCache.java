@@ -21,14 +21,17 @@ final class ResponseCache {
     /** Small responses, such as counts and facets without hits, have a table with more slots. */
     private static final int[] SLOT_COUNTS = {8192, 512};
 
+    private static final int RECENT_HASH_COUNT = 1 << 14;
+
+    /** The hashes of recent searches, indexed by their low bits. A race only changes which responses are stored. */
+    private final int[] recentHashes = new int[RECENT_HASH_COUNT];
+
     private final Table[] tables = new Table[SLOT_COUNTS.length];
     private final LongAdder hitCount = new LongAdder();
 
-    /** {@code recentHashes} has the hash of each slot's last executed search. A race only changes which responses are stored. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Table(AtomicReferenceArray<@Nullable Entry> entries, int[] recentHashes, long maxEntryBytes) {
+    private record Table(AtomicReferenceArray<@Nullable Entry> entries, long maxEntryBytes) {
         int selectSlot(int hash) {
-            return hash & (recentHashes.length - 1);
+            return hash & (entries.length() - 1);
         }
     }
 
@@ -48,10 +51,7 @@ final class ResponseCache {
     ResponseCache(long maxBytes) {
         Arrays.setAll(
                 tables,
-                i -> new Table(
-                        new AtomicReferenceArray<>(SLOT_COUNTS[i]),
-                        new int[SLOT_COUNTS[i]],
-                        maxBytes / tables.length / SLOT_COUNTS[i]));
+                i -> new Table(new AtomicReferenceArray<>(SLOT_COUNTS[i]), maxBytes / tables.length / SLOT_COUNTS[i]));
     }
 
     long getHitCount() {
@@ -87,15 +87,20 @@ final class ResponseCache {
     }
 
     private void maybeStoreEntry(Entry entry) {
+        int hashIndex = entry.hash() & (RECENT_HASH_COUNT - 1);
+        if (recentHashes[hashIndex] != entry.hash()) {
+            recentHashes[hashIndex] = entry.hash();
+            return;
+        }
         long byteCount = entry.request().body().length + entry.response().estimateHeapBytes();
         for (Table table : tables) {
             if (byteCount <= table.maxEntryBytes()) {
                 int slot = table.selectSlot(entry.hash());
-                if (table.recentHashes()[slot] == entry.hash()
-                        && !mayDependOnTime(Json.MAPPER.readTree(entry.request().body()))) {
+                Entry replaced = table.entries().get(slot);
+                if ((replaced != null && replaced.hasRequest(entry.request()))
+                        || !mayDependOnTime(Json.MAPPER.readTree(entry.request().body()))) {
                     table.entries().set(slot, entry);
                 }
-                table.recentHashes()[slot] = entry.hash();
                 return;
             }
         }

@@ -68,7 +68,7 @@ final class SegmentSearch {
         hits.addHitCount(Math.max(0, count));
         // Where later documents are better, ranges of growing size are searched from the end backwards.
         long rangeSize = aggregations == null && selector.prefersLastDocuments(segment)
-                ? MIN_COST_FOR_PRUNING + segment.getMaxDoc() / 256
+                ? MIN_COST_FOR_PRUNING + segment.getMaxDoc() / 4096
                 : segment.getMaxDoc();
         for (long end = segment.getMaxDoc(); end > 0; end -= rangeSize, rangeSize *= GROWTH_FACTOR * GROWTH_FACTOR) {
             new Run((int) Math.max(0, end - rangeSize), (int) end, null, count >= 0).searchDocuments();

@@ -63,6 +63,9 @@ public final class ShardSearchService implements AutoCloseable {
     /** Keeps the paths of the ticks at the read point, whatever {@code search.cache_ratio} is. */
     private static final long MIN_UNDO_BYTES = 16 << 20;
 
+    /** A search with a larger body is parsed only by its own thread. */
+    private static final int MAX_PARSED_AHEAD_BYTES = 2 << 10;
+
     private final RoleContext context;
     private final PinnedViews shardViews;
     private final SearchLimits limits;
@@ -73,6 +76,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final SegmentCache cache;
     private final AggregationCache aggregationCache;
     private final ResponseCache responseCache;
+    private final ParseQueue<ParsedSearch> parseQueue = new ParseQueue<>();
     private final Set<ActiveSearch> activeSearches = ConcurrentHashMap.newKeySet();
     private final Timer executionTimer;
     private final DistributionSummary readerDistance;
@@ -144,7 +148,13 @@ public final class ShardSearchService implements AutoCloseable {
         SearchDeadline deadline = new SearchDeadline(context.loop(), defaults.timeout());
         Json.BINARY_MAPPER.readValue(Json.BINARY_MAPPER.writeValueAsBytes(request), ShardSearchRequest.class);
         try (FetchBudget budget = new FetchBudget(defaults, new LargeReadPermits(1))) {
-            Json.BINARY_MAPPER.writeValueAsBytes(executeSearch(request, List.of(view), defaults, deadline, budget));
+            Json.BINARY_MAPPER.writeValueAsBytes(executeSearch(
+                    request,
+                    () -> ParsedSearch.parseRequest(request, view.getLayout(), defaults),
+                    List.of(view),
+                    defaults,
+                    deadline,
+                    budget));
         }
     }
 
@@ -165,13 +175,22 @@ public final class ShardSearchService implements AutoCloseable {
         ActiveSearch search = new ActiveSearch(
                 sender.node(), request.searchId(), new SearchDeadline(context.loop(), limits.timeout()));
         activeSearches.add(search);
+        return readViews(
+                        request.watermark(), request.shards(), views -> submitSearch(request, views, search.deadline()))
+                .whenComplete((_, _) -> activeSearches.remove(search));
+    }
+
+    private CompletableFuture<ShardSearchResponse> submitSearch(
+            ShardSearchRequest request, List<ShardView> views, SearchDeadline deadline) {
+        ParseQueue<ParsedSearch>.Entry parsing = parseQueue.addSearch(
+                () -> ParsedSearch.parseRequest(request, views.getFirst().getLayout(), limits),
+                request.body().length <= MAX_PARSED_AHEAD_BYTES);
         return submitRead(
                         request.exhaustive(),
-                        request.watermark(),
-                        request.shards(),
-                        search.deadline(),
-                        (views, budget) -> executeSearch(request, views, limits, search.deadline(), budget))
-                .whenComplete((_, _) -> activeSearches.remove(search));
+                        views,
+                        deadline,
+                        (_, budget) -> executeSearch(request, parsing::takeResult, views, limits, deadline, budget))
+                .whenComplete((_, _) -> parsing.close());
     }
 
     private CompletableFuture<ShardInspectRequest.Result> handleInspection(
@@ -194,6 +213,7 @@ public final class ShardSearchService implements AutoCloseable {
 
     private ShardSearchResponse executeSearch(
             ShardSearchRequest request,
+            Supplier<ParsedSearch> parser,
             List<ShardView> views,
             SearchLimits searchLimits,
             SearchDeadline deadline,
@@ -209,8 +229,17 @@ public final class ShardSearchService implements AutoCloseable {
         long[] readerIds = new long[firstSegments.size()];
         Arrays.setAll(readerIds, i -> firstSegments.get(i).data().getShard().getReaderId());
         return responseCache.getResponse(request, views.getFirst().getLayout(), readerIds, () -> {
+            deadline.throwIfExpired();
             try (CopyLeases.Lease _ = cache.openLease()) {
-                return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache)
+                return new NodeSearch(
+                                request,
+                                parser.get(),
+                                views,
+                                segments,
+                                searchLimits,
+                                deadline,
+                                budget,
+                                aggregationCache)
                         .executeSearch();
             }
         });
@@ -288,12 +317,26 @@ public final class ShardSearchService implements AutoCloseable {
             List<ShardId> shards,
             SearchDeadline deadline,
             BiFunction<List<ShardView>, FetchBudget, R> read) {
+        return readViews(watermark, shards, views -> submitRead(laterRound, views, deadline, read));
+    }
+
+    /** {@code read} must close the views. */
+    private <R> CompletableFuture<R> readViews(
+            long watermark, List<ShardId> shards, Function<List<ShardView>, CompletableFuture<R>> read) {
         List<ShardView> views;
         try {
             views = acquireViews(shards, watermark);
         } catch (ApiException e) {
             return CompletableFuture.failedFuture(e);
         }
+        return read.apply(views);
+    }
+
+    private <R> CompletableFuture<R> submitRead(
+            boolean laterRound,
+            List<ShardView> views,
+            SearchDeadline deadline,
+            BiFunction<List<ShardView>, FetchBudget, R> read) {
         FetchBudget budget = new FetchBudget(limits, largeFetchPermits);
         CompletableFuture<R> response = new CompletableFuture<>();
         queueAttempt(laterRound, deadline, () -> executeRead(views, budget, read))

@@ -202,7 +202,14 @@ final class RandomShards implements AutoCloseable {
         try (FetchBudget budget = new FetchBudget(LIMITS, new LargeReadPermits(1));
                 CopyLeases.Lease _ = cache.openLease()) {
             return new NodeSearch(
-                            request, views, listSegments(views, cache), LIMITS, deadline, budget, aggregationCache)
+                            request,
+                            ParsedSearch.parseRequest(request, views.getFirst().getLayout(), LIMITS),
+                            views,
+                            listSegments(views, cache),
+                            LIMITS,
+                            deadline,
+                            budget,
+                            aggregationCache)
                     .executeSearch();
         }
     }

@@ -5,6 +5,7 @@ import dev.tidemark.mapping.NumericType;
 import dev.tidemark.query.dsl.DateMath;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -21,6 +22,8 @@ public record NumericValues(
         DateMath dateMath,
         @Nullable Long missingValue,
         NumericType storedType) {
+    private static final Pattern INTEGER = Pattern.compile("[-+]?\\d{1,19}");
+
     NumericValues(String fieldName, NumericType type, DateMath dateMath, @Nullable Long missingValue) {
         this(fieldName, type, dateMath, missingValue, type);
     }
@@ -70,7 +73,9 @@ public record NumericValues(
                     type.encodeDouble(type == NumericType.FLOAT ? (double) Float.parseFloat(json.asString()) : bound));
         }
         // A double holds every integer only up to 2^53.
-        return json != null && !isFormatted() && json.asString().matches("[-+]?\\d{1,19}")
+        return json != null
+                        && !isFormatted()
+                        && (json.isInt() || INTEGER.matcher(json.asString()).matches())
                 ? new BigDecimal(json.asString())
                 : new BigDecimal(Math.ceil(Math.clamp(bound, -0x1p64, 0x1p64)));
     }

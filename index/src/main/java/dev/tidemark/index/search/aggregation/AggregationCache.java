@@ -20,7 +20,9 @@ public final class AggregationCache {
     /** Longer searches are not cached. */
     private static final int MAX_TEXT_LENGTH = 16 << 10;
 
-    private static final int RECENT_HASH_COUNT = 1 << 16;
+    /** Storing a result has a cost, and under writes a rarely repeated search finds it too old to use. */
+    private static final int RECENT_HASH_COUNT = 1 << 11;
+
     private static final int ENTRY_OVERHEAD_BYTES = 512;
     private static final Duration RETENTION = Duration.ofMinutes(1);
 

@@ -32,7 +32,7 @@ public final class AggregationPass {
     private static final int MAX_CACHED_BYTES_PER_MATCH = 6;
 
     /** Testing a changed document against the query costs at least as much as collecting this many matches. */
-    private static final int MATCHES_PER_TESTED_CHANGE = 2;
+    private static final int MATCHES_PER_TESTED_CHANGE = 6;
 
     private static final String RELATIVE_DATE_PREFIX = "\"now";
 

@@ -6,9 +6,8 @@ import dev.tidemark.query.aggregation.NumericValues;
 import dev.tidemark.query.aggregation.RangeAggregation;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the ranges that contain a document's values, by comparing encoded values. Not thread-safe. */
@@ -35,29 +34,42 @@ final class RangeKeys implements KeySource {
 
     RangeKeys(NumericValues input, List<RangeAggregation.Range> ranges) {
         this.input = input;
-        rangeKeys = IntStream.range(0, ranges.size())
-                .filter(key -> ranges.get(key).minimum() <= ranges.get(key).maximum())
-                .boxed()
-                .sorted(Comparator.comparingLong(key -> ranges.get(key).minimum()))
-                .mapToInt(Integer::intValue)
-                .toArray();
+        rangeKeys = sortKeys(ranges);
         minima = new long[rangeKeys.length];
         maxima = new long[rangeKeys.length];
         cumulativeMaxima = new long[rangeKeys.length];
         boolean overlaps = false;
+        boolean consecutive = true;
         for (int i = 0; i < rangeKeys.length; i++) {
             RangeAggregation.Range range = ranges.get(rangeKeys[i]);
             minima[i] = range.minimum();
             maxima[i] = range.maximum();
             cumulativeMaxima[i] = i == 0 ? maxima[i] : Math.max(maxima[i], cumulativeMaxima[i - 1]);
             overlaps |= i > 0 && minima[i] <= cumulativeMaxima[i - 1];
+            consecutive &= rangeKeys[i] == i && (i == 0 || minima[i] == maxima[i - 1] + 1);
         }
         disjoint = !overlaps;
         partition = rangeKeys.length == ranges.size()
                 && minima[0] == Long.MIN_VALUE
                 && maxima[maxima.length - 1] == Long.MAX_VALUE
                 && disjoint
-                && IntStream.range(1, minima.length).allMatch(i -> rangeKeys[i] == i && minima[i] == maxima[i - 1] + 1);
+                && consecutive;
+    }
+
+    /** The ranges are already sorted, except where their starts round to the same double, so an insertion sort is linear. */
+    private static int[] sortKeys(List<RangeAggregation.Range> ranges) {
+        IntArrayList keys = new IntArrayList(ranges.size());
+        for (int key = 0; key < ranges.size(); key++) {
+            RangeAggregation.Range range = ranges.get(key);
+            if (range.minimum() <= range.maximum()) {
+                int index = keys.size();
+                while (index > 0 && ranges.get(keys.get(index - 1)).minimum() > range.minimum()) {
+                    index--;
+                }
+                keys.insert(index, key);
+            }
+        }
+        return keys.toArray();
     }
 
     @Override

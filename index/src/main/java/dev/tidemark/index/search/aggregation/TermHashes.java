@@ -34,7 +34,7 @@ final class TermHashes {
     TermHashes(SegmentContent segment, String fieldName, long missingHash) throws IOException {
         this.missingHash = missingHash;
         terms = DocValues.getSortedSet(segment.getReader(), fieldName);
-        int length = (int) Math.min(terms.getValueCount(), MAX_CACHED_BYTES / 8 / Long.BYTES);
+        int length = (int) Math.min(terms.getValueCount(), MAX_CACHED_BYTES / 2 / Long.BYTES);
         // An in-memory segment's ordinals change, and it does not compress its terms.
         hashes = segment.isInMemory() ? new long[0] : CACHE.loadValue(segment, fieldName, _ -> new long[length]);
     }

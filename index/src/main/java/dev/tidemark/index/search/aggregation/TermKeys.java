@@ -129,7 +129,7 @@ final class TermKeys implements KeySource {
 
         private int[] allocateNumbers() throws IOException {
             long termCount = getDocValues().getValueCount();
-            return new int[termCount * Integer.BYTES > MAX_CACHED_BYTES / 4 ? 0 : (int) termCount];
+            return new int[termCount * Integer.BYTES > MAX_CACHED_BYTES / 2 ? 0 : (int) termCount];
         }
 
         /** Replaces the first {@code count} {@code ordinals} with their keys. */

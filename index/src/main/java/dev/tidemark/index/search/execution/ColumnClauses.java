@@ -96,10 +96,11 @@ record ColumnClauses(Workspace workspace, ColumnCondition condition, PathVersion
         }
         long[] keys = condition.listKeyRanges();
         int[] slices = new int[keys.length];
-        for (int i = 0; i < keys.length; i++) {
+        Arrays.setAll(slices, i -> PathVersion.computeCell(keys[i]) + i % 2);
+        copy.findStartSlots(slices);
+        for (int i = 1; i < slices.length; i++) {
             // Two ranges may share a cell.
-            slices[i] =
-                    Math.max(i == 0 ? 0 : slices[i - 1], copy.getStartSlot(PathVersion.computeCell(keys[i]) + i % 2));
+            slices[i] = Math.max(slices[i - 1], slices[i]);
         }
         long rowCount = 0;
         for (int i = 0; i < slices.length; i += 2) {

@@ -150,7 +150,8 @@ final class KeywordPlan extends Plan {
         }
         return new RowSource.Copy(path, docFreq, true, copy.getSlots(), () -> {
             int[] slices = new int[2 * codes.length];
-            Arrays.setAll(slices, i -> copy.getStartSlot((int) codes[i / 2] + i % 2));
+            Arrays.setAll(slices, i -> (int) codes[i / 2] + i % 2);
+            copy.findStartSlots(slices);
             return slices;
         });
     }
