@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,11 +89,38 @@ final class DisjunctionPlan extends Plan {
         Matcher cheapest = DisjunctionMatcher.uniteMatchers(leads.subList(0, leads.size() - minClauseCount + 1));
         Matcher lead = cheapest != null && cheapest.getCost() < union.getCost() ? cheapest : union;
         List<Matcher> counted = openClauses(range, Math.min(leadCost, lead.getCost()), minScores);
+        if (lead.equals(cheapest)
+                && leads.size() == minClauseCount + 1
+                && lead.getCost() <= leadCost
+                && hasOnlyTerms()) {
+            counted.sort(Comparator.comparingLong(Matcher::getCost));
+            return matchAllButOne(leads, counted);
+        }
         return counted.isEmpty()
                 ? null
                 : ConjunctionMatcher.intersectMatchers(
                         lead,
                         new CountingMatcher(counted, minClauseCount, Integer.MAX_VALUE, Matcher.VERIFICATION_COST));
+    }
+
+    /**
+     * A match has the cheapest clause and all but one of the others, or all of the others. Most documents fail the first test of the latter.
+     * Both arguments have the same clauses, by ascending cost.
+     */
+    private @Nullable Matcher matchAllButOne(List<Matcher> matchers, List<Matcher> copies) {
+        Matcher withCheapest = ConjunctionMatcher.intersectMatchers(
+                matchers.getFirst(),
+                new CountingMatcher(
+                        matchers.subList(1, matchers.size()),
+                        minClauseCount - 1,
+                        Integer.MAX_VALUE,
+                        Matcher.VERIFICATION_COST));
+        Matcher others = copies.get(1);
+        for (int i = 2; i < copies.size() && others != null; i++) {
+            others = ConjunctionMatcher.intersectMatchers(others, copies.get(i));
+        }
+        return DisjunctionMatcher.uniteMatchers(
+                Stream.of(withCheapest, others).filter(Objects::nonNull).toList());
     }
 
     /**
