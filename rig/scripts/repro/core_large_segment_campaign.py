@@ -181,7 +181,7 @@ def check_searches(cluster: Cluster, phase: str, seconds: float) -> list[str]:
         {
             (f.stat().st_size >> 20, f.name)
             for f in cluster.directory.glob("data/*/index/*/commit-*/*")
-            if f.suffix in (".dvd", ".cfs") and f.exists()
+            if f.suffix in (".src", ".dvd", ".cfs") and f.exists()
         }
     )[-5:]
     print(time.strftime("%T"), phase, count, "queries", len(violations), "violations", sizes, violations[:3])

@@ -1,6 +1,7 @@
 package dev.tidemark.index.lucene;
 
 import com.github.luben.zstd.ZstdDictDecompress;
+import dev.tidemark.index.source.BinaryFieldConsumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Binary doc values that are compressed one by one, with a zstd dictionary trained on their segment, so that a hit still
  * costs one read. Small segments are soon merged again, and are not compressed. See journal/source-compression.md.
+ *
+ * <p>It is written only below cluster version 0.4.
  *
  * <p>The values are stored in Lucene's format, and the dictionary in an attribute of the segment. A merge keeps the
  * dictionary of an input that has most of its documents, and copies that input's values without decompressing them.
@@ -93,7 +96,7 @@ public final class CompressedSourceFormat extends DocValuesFormat {
         }
     }
 
-    private static final class CompressingConsumer extends DocValuesConsumer {
+    private static final class CompressingConsumer extends BinaryFieldConsumer {
         private final DocValuesConsumer delegate;
         private final SegmentInfo segment;
 
@@ -172,26 +175,6 @@ public final class CompressedSourceFormat extends DocValuesFormat {
                     };
                 }
             };
-        }
-
-        @Override
-        public void addNumericField(FieldInfo field, DocValuesProducer values) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void addSortedField(FieldInfo field, DocValuesProducer values) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void addSortedNumericField(FieldInfo field, DocValuesProducer values) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void addSortedSetField(FieldInfo field, DocValuesProducer values) {
-            throw new UnsupportedOperationException();
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.index.postings.MappedPostingsFormat;
 import dev.tidemark.index.search.cache.FieldLengthFile;
+import dev.tidemark.index.source.SourceFormat;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.Arrays;
@@ -37,10 +38,11 @@ final class MergeCodec extends Lucene104Codec {
     /** Lucene's format stores unique terms in far fewer bytes. */
     private static final PostingsFormat ID_FORMAT = new MergingFormat(new Lucene104PostingsFormat(), false);
 
+    private final DocValuesFormat newSourceFormat = new SourceFormat();
     private final BooleanSupplier writesNewFormats;
     private final @Nullable DocValuesFormat sourceFormat;
 
-    /** {@code sourceFormat}, if not null, replaces Lucene's format for the sources. */
+    /** {@code sourceFormat}, if not null, replaces Lucene's format for the sources while {@code writesNewFormats} is false. */
     MergeCodec(BooleanSupplier writesNewFormats, @Nullable DocValuesFormat sourceFormat) {
         this.writesNewFormats = writesNewFormats;
         this.sourceFormat = sourceFormat;
@@ -59,6 +61,9 @@ final class MergeCodec extends Lucene104Codec {
 
     @Override
     public DocValuesFormat getDocValuesFormatForField(String field) {
+        if (field.equals(StoredDocuments.SOURCE_FIELD) && writesNewFormats.getAsBoolean()) {
+            return newSourceFormat;
+        }
         return sourceFormat != null && field.equals(StoredDocuments.SOURCE_FIELD)
                 ? sourceFormat
                 : super.getDocValuesFormatForField(field);

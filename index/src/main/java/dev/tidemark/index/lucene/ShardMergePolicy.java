@@ -58,7 +58,7 @@ final class ShardMergePolicy extends FilterMergePolicy {
     private final Predicate<SegmentCommitInfo> needsUpgrade;
 
     /** Random, because all replicas of an index receive deletions at one rate, and would merge at the same time. */
-    private final double deletedPercent = ThreadLocalRandom.current().nextDouble(22, 28);
+    private final double deletedPercent = ThreadLocalRandom.current().nextDouble(29, 34);
 
     /** Random for the same reason. */
     private final double mergeCostFactor = ThreadLocalRandom.current().nextDouble(0.8, 1.2);

@@ -43,7 +43,7 @@ class CompressedSourceFormatTest {
     private Path path;
 
     private static MergeCodec createCodec() {
-        return new MergeCodec(() -> true, new CompressedSourceFormat(1000));
+        return new MergeCodec(() -> false, new CompressedSourceFormat(1000));
     }
 
     /** Merges compressed and uncompressed segments, and returns the file of the sources. */

@@ -1,0 +1,2 @@
+/** The stored documents of a segment, and their compression. */
+package dev.tidemark.index.source;
