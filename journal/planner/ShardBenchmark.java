@@ -31,6 +31,7 @@ public final class ShardBenchmark {
     static final int LISTING_COUNT = Integer.getInteger("listingCount", 3_000_000);
     static final int SHARD_COUNT = Integer.getInteger("shardCount", 1);
     static final int THREAD_COUNT = Integer.getInteger("threadCount", 1);
+    static final String BODY_PREFIX = Optional.ofNullable(Integer.getInteger("totalHitLimit")).map(limit -> "{\"track_total_hits\":" + limit + ",").orElse("{");
     static final ListingGenerator LISTINGS = new ListingGenerator(7, LISTING_COUNT);
     static final SearchLimits LIMITS = SearchLimits.readLimits(Settings.DEFAULTS);
     static final Layout LAYOUT = Layouts.parseLayout(
@@ -62,6 +63,7 @@ public final class ShardBenchmark {
         // As on a node whose files are in the page cache.
         IntStream.range(0, 20).forEach(_ -> PageLoader.observeDiskReads(OptionalLong.of(0)));
         ShardBenchmark benchmark = new ShardBenchmark(Path.of(arguments[1]));
+        System.out.println("opened after " + ManagementFactory.getRuntimeMXBean().getUptime() + " ms");
         boolean loads = arguments[0].equals("load");
         List<Thread> writers = benchmark.shards.stream()
                 .map(shard -> Thread.ofPlatform().name("writer").start(() -> shard.runWrites(loads)))
@@ -95,6 +97,26 @@ public final class ShardBenchmark {
         }).join();
         System.out.println(source + ", segments " + shards.getFirst().listSegmentSizes() + ", CPU µs per pass:");
         microsByClass.forEach((name, micros) -> System.out.printf("%-20s %s%n", name, micros));
+        printSizes();
+    }
+
+    /** Counts the files of the writers, which include the results of running merges. */
+    void printSizes() throws Exception {
+        Map<String, Long> bytesByType = new TreeMap<>();
+        for (WrittenShard shard : shards) {
+            for (java.io.File scratch : new java.io.File(storage.describeShard(shard.shardId)).listFiles((_, name) -> name.startsWith("scratch"))) {
+                for (java.io.File file : scratch.listFiles()) {
+                    bytesByType.merge(file.getName().replaceAll(".*[.]|-.*", ""), file.length(), Long::sum);
+                    bytesByType.merge("ALL_FILES", file.length(), Long::sum);
+                }
+            }
+        }
+        System.gc();
+        bytesByType.put("HEAP", ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+        bytesByType.put("PATHS", node.getPathBytes());
+        bytesByType.replaceAll((_, byteCount) -> byteCount / LISTING_COUNT);
+        bytesByType.values().removeIf(byteCount -> byteCount == 0);
+        System.out.println("bytes per listing " + bytesByType);
     }
 
     /** Divides {@code requests} among as many threads as the property threadCount says. */
@@ -133,7 +155,7 @@ public final class ShardBenchmark {
         if (!source.endsWith(".jsonl")) {
             SearchMix mix = SearchMix.parseName(source);
             return IntStream.range(0, count).mapToObj(_ -> generator.createQuery(mix, random))
-                    .map(query -> new Request(query.kind().getLabel(), query.toJson().getBytes(UTF_8))).toList();
+                    .map(query -> new Request(query.kind().getLabel(), (BODY_PREFIX + query.toJson().substring(1)).getBytes(UTF_8))).toList();
         }
         List<JsonNode> templates = Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(Path.of(source)).readAll();
         return IntStream.range(0, count).mapToObj(i -> fillTemplate(templates.get(i % templates.size()), random.nextInt(LISTING_COUNT))).toList();

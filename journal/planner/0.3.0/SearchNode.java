@@ -27,6 +27,11 @@ final class SearchNode {
 
     void accelerateWarmUp() {}
 
+    /** This release has no access paths. */
+    long getPathBytes() {
+        return 0;
+    }
+
     static DocumentRecord.Put findDocument(LuceneSnapshot snapshot, String id) throws IOException {
         return StoredDocuments.findDocument(snapshot.getSearcher().getIndexReader(), 1, id);
     }

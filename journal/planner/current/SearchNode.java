@@ -30,6 +30,10 @@ final class SearchNode {
                 3 * credit.savedNanos())).toList());
     }
 
+    long getPathBytes() {
+        return paths.getUsedBytes();
+    }
+
     static DocumentRecord.Put findDocument(LuceneSnapshot snapshot, String id) throws IOException {
         return StoredDocuments.findDocument(snapshot.getSearcher().getIndexReader(), 1, id);
     }
