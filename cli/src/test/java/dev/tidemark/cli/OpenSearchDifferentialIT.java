@@ -8,6 +8,7 @@ import dev.tidemark.cli.differential.DifferenceReport;
 import dev.tidemark.cli.differential.FixedComparison;
 import dev.tidemark.cli.differential.GeneratedComparison;
 import dev.tidemark.cli.differential.LifecycleComparison;
+import dev.tidemark.cli.differential.RankingComparison;
 import dev.tidemark.cli.differential.ServerPair;
 import dev.tidemark.cli.differential.ShopScenario;
 import dev.tidemark.core.Json;
@@ -49,6 +50,7 @@ class OpenSearchDifferentialIT {
     private static final long SEED = Long.getLong("differential.seed", 1);
     private static final int GENERATED_INDEX_COUNT = Integer.getInteger("differential.indexes", 12);
     private static final int LIFECYCLE_COUNT = Integer.getInteger("differential.lifecycles", 4);
+    private static final int RANKING_COUNT = Integer.getInteger("differential.rankings", 4);
     private static final long LIFECYCLE_SEED_OFFSET = 1_000_000;
     private static final int INDEX_BATCH_SIZE = 12;
     private static final int THREAD_COUNT = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 12);
@@ -133,6 +135,7 @@ class OpenSearchDifferentialIT {
             }
             awaitSteps();
             compareLifecycles(servers, cluster);
+            compareRankings(servers);
         } finally {
             threads.shutdownNow();
             report.writeFiles();
@@ -165,6 +168,15 @@ class OpenSearchDifferentialIT {
             batch.forEach(LifecycleComparison::deleteIndex);
             report.writeFiles();
         }
+    }
+
+    private void compareRankings(ServerPair servers) throws Exception {
+        List<RankingComparison> comparisons = IntStream.range(0, RANKING_COUNT)
+                .mapToObj(i -> new RankingComparison(servers, SEED + i))
+                .toList();
+        comparisons.forEach(RankingComparison::createIndex);
+        comparisons.forEach(comparison -> startStep(comparison::compareRounds));
+        awaitSteps();
     }
 
     private static Set<String> listSegments(TestCluster cluster, String indexId) {

@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of one schema that an update changes in place. An attribute is a number or date field with doc values, outside the
+ * The fields of one schema that an update changes in place. An attribute is a rank feature, or a number or date field with doc values, outside the
  * index sort, without multi-fields, and neither source nor target of {@code copy_to}. Immutable.
  */
 public final class AttributeFields {
@@ -19,7 +19,7 @@ public final class AttributeFields {
         for (FieldMapping field : schema.getFields()) {
             if (field instanceof NumericMapping numeric
                     && numeric.getType() != NumericType.BOOLEAN
-                    && field.hasDocValues()
+                    && (field.hasDocValues() || field instanceof RankFeatureMapping)
                     && field.copyTargets.isEmpty()) {
                 attributesByName.put(field.getName(), numeric);
             }

@@ -1,6 +1,7 @@
 package dev.tidemark.mapping;
 
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,6 +40,15 @@ public abstract sealed class FieldMapping implements Mapping
         this.stored = parameters.getBoolean("store", false);
     }
 
+    /** Creates a field that only {@code exists} and its {@linkplain #findOnlyQueryType own query} can read. */
+    FieldMapping(String name, String typeName) {
+        this.name = name;
+        this.typeName = typeName;
+        indexed = false;
+        docValues = false;
+        stored = false;
+    }
+
     @Override
     public final String getName() {
         return name;
@@ -59,6 +69,16 @@ public abstract sealed class FieldMapping implements Mapping
     /** Returns whether the mapping has {@code store: true}. The values are nevertheless only in the source. */
     public final boolean isDeclaredStored() {
         return stored;
+    }
+
+    /** Returns the query of a type whose doc values are internal, so that no other query, sort or aggregation may read them. */
+    public @Nullable String findOnlyQueryType() {
+        return null;
+    }
+
+    /** Returns the cluster version from which every node knows this type. */
+    public ClusterVersion getRequiredVersion() {
+        return findOnlyQueryType() == null ? ClusterVersion.V0_3 : ClusterVersion.V0_4;
     }
 
     boolean hasNorms() {
@@ -86,7 +106,9 @@ public abstract sealed class FieldMapping implements Mapping
     }
 
     public final Query createExistsQuery() {
-        return docValues || hasNorms() ? new FieldExistsQuery(name) : new TermQuery(new Term(FIELD_NAMES_FIELD, name));
+        return docValues || hasNorms() || findOnlyQueryType() != null
+                ? new FieldExistsQuery(name)
+                : new TermQuery(new Term(FIELD_NAMES_FIELD, name));
     }
 
     /**

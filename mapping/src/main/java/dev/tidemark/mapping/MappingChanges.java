@@ -239,6 +239,7 @@ public final class MappingChanges {
     }
 
     private static boolean isSearchable(Schema schema, FieldMapping field) {
-        return (field.isIndexed() || field.hasDocValues()) && schema.readsPath(field.getName());
+        return (field.isIndexed() || field.hasDocValues() || field.findOnlyQueryType() != null)
+                && schema.readsPath(field.getName());
     }
 }

@@ -212,6 +212,9 @@ final class MappingParser {
                 case "text" -> new TextMapping(name, reader, analyzers);
                 case "keyword" -> new KeywordMapping(name, reader, analyzers);
                 case "geo_point" -> new GeoPointMapping(name, reader, indexingVersion);
+                case RankFeatureMapping.TYPE_NAME -> new RankFeatureMapping(name, reader);
+                case NumericMapping.SCALED_FLOAT ->
+                    new NumericMapping(name, NumericType.DOUBLE, reader, indexingVersion);
                 case "long", "integer", "short", "byte", "double", "float", "date", "boolean" ->
                     new NumericMapping(
                             name, NumericType.valueOf(type.toUpperCase(Locale.ROOT)), reader, indexingVersion);

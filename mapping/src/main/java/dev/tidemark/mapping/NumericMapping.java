@@ -1,6 +1,7 @@
 package dev.tidemark.mapping;
 
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.ClusterVersion;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.function.Consumer;
@@ -15,7 +16,9 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** A number, {@code date} or {@code boolean} field. A boolean is indexed as a term, the others as a long point. */
-public final class NumericMapping extends FieldMapping {
+public sealed class NumericMapping extends FieldMapping permits RankFeatureMapping {
+    static final String SCALED_FLOAT = "scaled_float";
+
     private final NumericType type;
     private final DateFormat dateFormat;
     private final boolean coerce;
@@ -23,9 +26,13 @@ public final class NumericMapping extends FieldMapping {
     private final boolean ignoreObjects;
     private final @Nullable Long nullValue;
 
+    /** 0 unless this is a {@code scaled_float}, which is a {@code double} that is rounded to a multiple of the factor's reciprocal. */
+    private final double scalingFactor;
+
     NumericMapping(String name, NumericType type, JsonObjectReader parameters, int indexingVersion) {
         super(name, parameters, true);
         this.type = type;
+        scalingFactor = getTypeName().equals(SCALED_FLOAT) ? readScalingFactor(parameters) : 0;
         String format = type == NumericType.DATE ? parameters.findString("format") : null;
         dateFormat = DateFormat.parseFormat(format == null ? DateFormat.DEFAULT_NAME : format, indexingVersion);
         dateFormat.checkPatterns();
@@ -39,6 +46,43 @@ public final class NumericMapping extends FieldMapping {
         ignoreObjects = ignoreMalformed && indexingVersion >= 2;
         String nullText = parameters.findString("null_value");
         nullValue = nullText == null ? null : parseSourceValue(nullText);
+    }
+
+    /** See {@link FieldMapping#FieldMapping(String, String)}. */
+    NumericMapping(String name, String typeName, NumericType type) {
+        super(name, typeName);
+        this.type = type;
+        dateFormat = DateFormat.DEFAULT;
+        coerce = true;
+        ignoreMalformed = false;
+        ignoreObjects = false;
+        nullValue = null;
+        scalingFactor = 0;
+    }
+
+    private static double readScalingFactor(JsonObjectReader parameters) {
+        parameters.getNode("scaling_factor");
+        double factor = parameters.getDouble("scaling_factor", 0);
+        if (!(factor > 0 && Double.isFinite(factor))) {
+            throw parameters.createError("[scaling_factor] must be finite and positive, got [" + factor + "]");
+        }
+        return factor;
+    }
+
+    @Override
+    public ClusterVersion getRequiredVersion() {
+        return isScaled() ? ClusterVersion.V0_4 : super.getRequiredVersion();
+    }
+
+    public boolean isScaled() {
+        return scalingFactor > 0;
+    }
+
+    /** Rounds the finite value {@code encoded} as a {@code scaled_float} does. Other types return it unchanged. */
+    public long roundToScale(long encoded) {
+        return scalingFactor == 0
+                ? encoded
+                : type.encodeDouble((double) Math.round(type.decodeDouble(encoded) * scalingFactor) / scalingFactor);
     }
 
     public NumericType getType() {
@@ -73,7 +117,7 @@ public final class NumericMapping extends FieldMapping {
                     case "false" -> 0;
                     default -> throw new IllegalArgumentException("value [" + text + "] is not true or false");
                 };
-            default -> type.parseNumber(text, coerce ? RoundingMode.DOWN : RoundingMode.UNNECESSARY);
+            default -> roundToScale(type.parseNumber(text, coerce ? RoundingMode.DOWN : RoundingMode.UNNECESSARY));
         };
     }
 
@@ -101,6 +145,9 @@ public final class NumericMapping extends FieldMapping {
     @Override
     @Nullable
     String findNarrowedParameter(FieldMapping previous) {
+        if (previous instanceof NumericMapping numeric && scalingFactor < numeric.scalingFactor) {
+            return "scaling_factor";
+        }
         // Without ignore_malformed, such a value fails the rebuild.
         if (ignoreMalformed && previous instanceof NumericMapping numeric) {
             if (numeric.coerce && !coerce) {

@@ -5,6 +5,8 @@ import dev.tidemark.mapping.ObjectMapping.Dynamic;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
@@ -46,6 +48,9 @@ final class SourceParser {
     private final @Nullable Consumer<IndexableField> document;
     private final @Nullable Consumer<String> onUnmappedPath;
     private boolean hasUnmappedName;
+
+    /** The fields that take one value per document, and have received it. */
+    private @Nullable Set<FieldMapping> filledFields;
 
     private SourceParser(
             @Nullable DynamicTemplates templates,
@@ -264,10 +269,20 @@ final class SourceParser {
 
     private void addValue(FieldMapping field, @Nullable String text, JsonToken token) {
         budget.chargeSteps(field.getStepsPerValue() + (text == null ? 0 : text.length() / 4L));
+        if (text != null && field instanceof RankFeatureMapping) {
+            checkFirstValue(field);
+        }
         try {
             field.addValue(text, token == JsonToken.VALUE_STRING, document);
         } catch (IllegalArgumentException e) {
             handleMalformedValue(field, e);
+        }
+    }
+
+    private void checkFirstValue(FieldMapping field) {
+        filledFields = filledFields == null ? new HashSet<>() : filledFields;
+        if (!filledFields.add(field)) {
+            throw createFieldError(field, "the field takes one value per document");
         }
     }
 

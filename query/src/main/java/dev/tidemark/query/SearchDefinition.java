@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 public record SearchDefinition(
         @Nullable JsonNode query,
         @Nullable JsonNode postFilter,
+        List<Rescore> rescores,
         int from,
         int size,
         List<JsonNode> sort,
@@ -61,6 +62,7 @@ public record SearchDefinition(
             search = new SearchDefinition(
                     readQuery(reader),
                     reader.findNode("post_filter"),
+                    Rescore.parseRescores(reader),
                     reader.getInt("from", 0, 0, Integer.MAX_VALUE),
                     reader.getInt("size", 10, 0, Integer.MAX_VALUE),
                     reader.listNodes("sort"),
@@ -101,6 +103,7 @@ public record SearchDefinition(
             QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), nowMillis);
             parser.parseQuery(query);
             parser.parseQuery(postFilter);
+            rescores.forEach(rescore -> parser.parseQuery(rescore.query()));
         }
     }
 

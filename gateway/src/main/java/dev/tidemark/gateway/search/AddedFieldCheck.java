@@ -55,6 +55,7 @@ record AddedFieldCheck(IndexMetadata index, Generation served) {
         QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), nowMillis);
         parser.parseQuery(definition.query());
         parser.parseQuery(definition.postFilter());
+        definition.rescores().forEach(rescore -> parser.parseQuery(rescore.query()));
         parseAggregationFilters(body, parser);
     }
 

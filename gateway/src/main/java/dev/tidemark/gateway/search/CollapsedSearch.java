@@ -71,6 +71,9 @@ final class CollapsedSearch {
         if (definition.searchAfter() != null || definition.from() + definition.size() > MAX_GROUP_COUNT) {
             throw reader.createError("supports neither [search_after] nor a from + size over " + MAX_GROUP_COUNT);
         }
+        if (!definition.rescores().isEmpty()) {
+            throw reader.createError("cannot be combined with [rescore]");
+        }
         innerHits.forEach(options -> TopHitsSearches.checkOptions(searches, "inner_hits", options));
         TopHitsSearches.checkSearchCount((long) definition.size() * innerHits.size());
     }

@@ -17,6 +17,7 @@ import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
 import dev.tidemark.mapping.DeletedRetention;
+import dev.tidemark.mapping.FieldTypeVersions;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
@@ -84,6 +85,7 @@ final class CatalogService {
             Layout layout = Layouts.parseLayout(body, null, term.settings());
             return editor -> {
                 DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
+                FieldTypeVersions.checkLayout(layout, editor.catalog());
                 checkDeletedSize(editor.catalog());
                 return checkSize(AliasEditor.applyActions(
                         DefinitionEditor.trackWrittenPaths(editor.createIndex(name, layout), name),
@@ -112,6 +114,7 @@ final class CatalogService {
                     throw new ApiException(
                             409, "rebuild_conflict_exception", "index [" + name + "] changed concurrently");
                 }
+                FieldTypeVersions.checkLayout(layout, editor.catalog());
                 DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
                 Catalog begun = editor.beginRebuild(name, layout, options, regionReachable);
                 return checkSize(DefinitionEditor.addWrittenPaths(begun, name, unreportedPaths));

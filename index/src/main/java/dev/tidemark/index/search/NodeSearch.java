@@ -132,14 +132,24 @@ final class NodeSearch {
             docCount += segment.data().getMaxDoc();
         }
         int capacity = search.size() == 0 ? 0 : (int) Math.min(search.from() + search.size(), docCount + 1);
+        boolean rescored = !search.rescores().isEmpty();
         TopHitsCollector hits = new TopHitsCollector(
                 order,
-                capacity,
+                rescored ? 0 : capacity,
                 counted ? SearchDefinition.NO_HIT_COUNT : computeHitCountLimit(),
                 search.trackScores(),
                 fetchBudget::addWorkingBytes);
         new HitSearch(segments, this::getPlanner, query, postFilter, hits).collectHits(pass);
-        List<Candidate> candidates = hits.listCandidates();
+        List<Candidate> candidates = rescored
+                ? new RescoredSearch(
+                                segments,
+                                this::getPlanner,
+                                order,
+                                fetchBudget::addWorkingBytes,
+                                search.rescores(),
+                                parser)
+                        .findHits(query, postFilter, capacity)
+                : hits.listCandidates();
         List<byte[]> keys = new ArrayList<>(candidates.size());
         for (Candidate candidate : candidates) {
             fetchBudget.addKeyBytes(HitOrder.computeKeyLength(candidate.values()));
@@ -148,7 +158,7 @@ final class NodeSearch {
         return new ShardSearchResponse(
                 pass != null && counted ? pass.getMatchCount() : hits.getHitCount(),
                 counted || !hits.isCountComplete(),
-                hits.getMaxScore(),
+                rescored && !candidates.isEmpty() ? candidates.getFirst().score() : hits.getMaxScore(),
                 keys,
                 renderHits(candidates, order),
                 HitAddresses.encodeAddresses(share == 1 ? List.of() : candidates),

@@ -178,7 +178,9 @@ public final class AggregationParser {
                     field.getName(),
                     numeric.getType(),
                     createDateMath(format == null ? numeric.getDateFormat() : DateFormat.parseFormat(format)),
-                    null);
+                    null,
+                    numeric.getType(),
+                    numeric.isScaled());
         } else if (field != null) {
             throw new IllegalArgumentException("field [" + field.getName() + "] of type [" + field.getTypeName()
                     + "] is not supported by this aggregation, or has no [doc_values]");

@@ -15,17 +15,19 @@ import tools.jackson.databind.JsonNode;
  *
  * @param storedType the type of the field. It differs from {@code type} if a fractional {@code missing} makes integers doubles.
  * @param missingValue the encoded value of a document that has none, if any
+ * @param scaled whether the field is a {@code scaled_float}
  */
 public record NumericValues(
         String fieldName,
         NumericType type,
         DateMath dateMath,
         @Nullable Long missingValue,
-        NumericType storedType) {
+        NumericType storedType,
+        boolean scaled) {
     private static final Pattern INTEGER = Pattern.compile("[-+]?\\d{1,19}");
 
     NumericValues(String fieldName, NumericType type, DateMath dateMath, @Nullable Long missingValue) {
-        this(fieldName, type, dateMath, missingValue, type);
+        this(fieldName, type, dateMath, missingValue, type, false);
     }
 
     /** Applies the parameter {@code missing}. */
@@ -36,9 +38,10 @@ public record NumericValues(
                     NumericType.DOUBLE,
                     dateMath,
                     NumericType.DOUBLE.parseNumber(text, RoundingMode.UNNECESSARY),
-                    type);
+                    type,
+                    scaled);
         }
-        return new NumericValues(fieldName, type, dateMath, parseValue(text));
+        return new NumericValues(fieldName, type, dateMath, parseValue(text), type, scaled);
     }
 
     /** Returns the encoded form of a value in the request. */

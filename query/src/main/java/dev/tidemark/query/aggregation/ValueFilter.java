@@ -62,6 +62,9 @@ final class ValueFilter {
                 .put("format", "epoch_millis")
                 .put("gte", formatValue(first))
                 .put("lte", formatValue(last));
+        if (input.scaled()) {
+            bounds.put(JsonQueries.NORMALIZED_KEY, true);
+        }
         alternatives.add(JsonQueries.createQuery("range", JsonQueries.createQuery(input.fieldName(), bounds)));
         return this;
     }

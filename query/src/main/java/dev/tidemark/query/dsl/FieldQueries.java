@@ -42,8 +42,12 @@ final class FieldQueries {
     private final long nowMillis;
     private boolean hasRelativeDates;
 
-    /** One end of a range; {@code value} is null if it is open. */
-    record Bound(@Nullable String value, boolean inclusive) {}
+    /** One end of a range; {@code value} is null if it is open. A {@code scaled_float} rounds it, unless it is {@code exact}. */
+    record Bound(@Nullable String value, boolean inclusive, boolean exact) {
+        Bound(@Nullable String value, boolean inclusive) {
+            this(value, inclusive, false);
+        }
+    }
 
     FieldQueries(long nowMillis) {
         this.nowMillis = nowMillis;
@@ -84,7 +88,7 @@ final class FieldQueries {
             long[] numbers = values.stream()
                     .filter(value -> type.parseNumber(value, RoundingMode.FLOOR)
                             == type.parseNumber(value, RoundingMode.CEILING))
-                    .mapToLong(value -> type.parseNumber(value, RoundingMode.FLOOR))
+                    .mapToLong(value -> numeric.roundToScale(type.parseNumber(value, RoundingMode.FLOOR)))
                     .toArray();
             return field.hasDocValues()
                     ? new ColumnQuery(NumericSet.fromValues(field.getName(), numbers), field.isIndexed())
@@ -212,7 +216,7 @@ final class FieldQueries {
                         name.equals(key) ? bound.inclusive() : name.equals(inclusiveAlias));
             }
         }
-        return bound;
+        return new Bound(bound.value(), bound.inclusive(), parameters.getBoolean(JsonQueries.NORMALIZED_KEY, false));
     }
 
     /** A date without a time stands for a range of milliseconds. */
@@ -226,9 +230,10 @@ final class FieldQueries {
         // The encoding is dense and preserves order, so an exclusive bound is the adjacent encoded value.
         long minimum = lower.value() == null
                 ? Long.MIN_VALUE
-                : encodeBound(field, lower.value(), !lower.inclusive(), dateMath);
-        long maximum =
-                upper.value() == null ? Long.MAX_VALUE : encodeBound(field, upper.value(), upper.inclusive(), dateMath);
+                : encodeBound(field, lower.value(), !lower.inclusive(), lower.exact(), dateMath);
+        long maximum = upper.value() == null
+                ? Long.MAX_VALUE
+                : encodeBound(field, upper.value(), upper.inclusive(), upper.exact(), dateMath);
         boolean excludeMinimum = lower.value() != null && !lower.inclusive();
         boolean excludeMaximum = upper.value() != null && !upper.inclusive();
         if ((excludeMinimum && minimum == Long.MAX_VALUE) || (excludeMaximum && maximum == Long.MIN_VALUE)) {
@@ -260,14 +265,19 @@ final class FieldQueries {
     }
 
     /** Returns the highest encoded value at or below {@code value} for {@code lte} and {@code gt}, else the lowest at or above. */
-    private static long encodeBound(NumericMapping field, String value, boolean highest, DateMath dateMath) {
+    private static long encodeBound(
+            NumericMapping field, String value, boolean highest, boolean exact, DateMath dateMath) {
         if (field.getType().isFloatingPoint() && value.endsWith("Infinity")) {
             return field.getType().encodeDouble(Double.parseDouble(value));
         }
         return switch (field.getType()) {
             case DATE -> dateMath.evaluateMillis(value, highest);
             case BOOLEAN -> field.parseValue(value);
-            default -> getQueryType(field).parseNumber(value, highest ? RoundingMode.FLOOR : RoundingMode.CEILING);
+            default -> {
+                long encoded =
+                        getQueryType(field).parseNumber(value, highest ? RoundingMode.FLOOR : RoundingMode.CEILING);
+                yield exact ? encoded : field.roundToScale(encoded);
+            }
         };
     }
 
@@ -307,6 +317,10 @@ final class FieldQueries {
     }
 
     static void checkSearchable(FieldMapping field) {
+        if (field.findOnlyQueryType() != null) {
+            throw new IllegalArgumentException("field [" + field.getName() + "] of type [" + field.getTypeName()
+                    + "] supports only [" + field.findOnlyQueryType() + "] and [exists] queries");
+        }
         if (!field.isIndexed() && !field.hasDocValues()) {
             throw new IllegalArgumentException("field [" + field.getName() + "] is not indexed and has no doc values");
         }

@@ -25,11 +25,11 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Compiles {@code function_score} and {@code boosting}. {@code clauseParser} compiles their inner queries. */
+/** Compiles {@code function_score}, {@code script_score} and {@code boosting}. {@code clauseParser} compiles their inner queries. */
 record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Function<JsonNode, Query> clauseParser) {
     private static final String ERROR_TYPE = "parsing_exception";
     private static final List<String> FUNCTION_TYPES =
-            List.of("field_value_factor", "random_score", "gauss", "exp", "linear");
+            List.of("field_value_factor", "random_score", "script_score", "gauss", "exp", "linear");
 
     Query parseBoosting(JsonObjectReader body) {
         body.getNode("negative_boost");
@@ -43,6 +43,13 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
                         // Unlike the boost of a function_score, this one multiplies the result.
                         new ScoreFunction(null, readWeight(body, "boost", 1), null)),
                 ScoreFormula.PRODUCT);
+    }
+
+    Query parseScriptScore(JsonObjectReader body) {
+        return FunctionScoreQuery.createScriptScore(
+                clauseParser.apply(body.getNode("query")),
+                ScoreScriptParser.parseScript(body.getNode("script"), schema, budget),
+                (float) body.getDouble("min_score", Double.NEGATIVE_INFINITY));
     }
 
     Query parseFunctionScore(JsonObjectReader body) {
@@ -98,6 +105,7 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
         ValueFunction values = switch (type) {
             case "field_value_factor" -> parseFieldValueFactor(reader);
             case "random_score" -> parseRandomScore(reader);
+            case "script_score" -> ScoreScriptParser.parseScript(reader.getNode("script"), schema, budget);
             default -> parseDecay(type, reader);
         };
         reader.rejectUnreadKeys();

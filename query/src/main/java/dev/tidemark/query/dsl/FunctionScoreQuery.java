@@ -12,22 +12,49 @@ import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@code function_score} and {@code boosting} queries, and a search's {@code min_score}. As in OpenSearch, a boost
+ * The {@code function_score}, {@code script_score} and {@code boosting} queries, and a search's {@code min_score}. As in OpenSearch, a boost
  * applies to the inner query, and without functions the score is the inner query's.
  */
 public final class FunctionScoreQuery extends Query {
     private final Query query;
     private final List<ScoreFunction> functions;
     private final ScoreFormula formula;
+    private final boolean boostsResult;
 
     /** For the documents that match {@code filter}, or for all: {@code weight}, multiplied by {@code values} if present. */
     public record ScoreFunction(
             @Nullable Query filter, float weight, @Nullable ValueFunction values) {}
 
     FunctionScoreQuery(Query query, List<ScoreFunction> functions, ScoreFormula formula) {
+        this(query, functions, formula, false);
+    }
+
+    private FunctionScoreQuery(Query query, List<ScoreFunction> functions, ScoreFormula formula, boolean boostsResult) {
+        this.boostsResult = boostsResult;
         this.query = query;
         this.functions = functions;
         this.formula = formula;
+    }
+
+    static FunctionScoreQuery createScriptScore(Query query, ScoreScript script, float minScore) {
+        return new FunctionScoreQuery(
+                query,
+                List.of(new ScoreFunction(null, 1, script)),
+                new ScoreFormula(
+                        ScoreFormula.FunctionMode.FIRST, ScoreFormula.BoostMode.REPLACE, Float.MAX_VALUE, minScore),
+                true);
+    }
+
+    /** Returns whether this is a {@code script_score}, which is executed as its {@link #applyResultBoost} with a boost of 1. */
+    public boolean boostsResult() {
+        return boostsResult;
+    }
+
+    public FunctionScoreQuery applyResultBoost(float boost) {
+        return new FunctionScoreQuery(
+                query,
+                List.of(new ScoreFunction(null, boost, functions.getFirst().values())),
+                formula);
     }
 
     public Query getQuery() {
@@ -43,6 +70,11 @@ public final class FunctionScoreQuery extends Query {
     }
 
     public boolean needsQueryScore() {
+        for (ScoreFunction function : functions) {
+            if (function.values() != null && function.values().needsQueryScore()) {
+                return true;
+            }
+        }
         return formula.boostMode() != ScoreFormula.BoostMode.REPLACE;
     }
 
@@ -57,11 +89,14 @@ public final class FunctionScoreQuery extends Query {
             changed |= filter != function.filter();
             rewrittenFunctions.add(new ScoreFunction(filter, function.weight(), function.values()));
         }
-        return changed ? new FunctionScoreQuery(rewrittenQuery, rewrittenFunctions, formula) : this;
+        return changed ? new FunctionScoreQuery(rewrittenQuery, rewrittenFunctions, formula, boostsResult) : this;
     }
 
     @Override
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
+        if (boostsResult) {
+            return applyResultBoost(boost).createWeight(searcher, scoreMode, 1);
+        }
         return scoreMode.needsScores() || formula.hasMinScore()
                 ? new FunctionScoreWeight(this, searcher, boost)
                 : searcher.createWeight(query, scoreMode, boost);

@@ -83,19 +83,21 @@ final class FunctionScoreWeight extends Weight {
                         confirmation == null ? filter.iterator() : confirmation.approximation(),
                         confirmation,
                         function.weight(),
-                        function.values() == null ? _ -> 1 : function.values().openSegment(leaf.reader())));
+                        function.values() == null
+                                ? (_, _) -> 1
+                                : function.values().openSegment(leaf.reader())));
             }
         }
         return functions;
     }
 
-    private double computeFactor(List<SegmentFunction> functions, int docId) throws IOException {
+    private double computeFactor(List<SegmentFunction> functions, int docId, float queryScore) throws IOException {
         double accumulated = 0;
         double weightSum = 0;
         int count = 0;
         for (SegmentFunction function : functions) {
             if (function.appliesTo(docId)) {
-                double value = function.values().computeValue(docId) * function.weight();
+                double value = function.values().computeValue(docId, queryScore) * function.weight();
                 accumulated = count++ == 0 ? value : formula.accumulateValue(accumulated, value);
                 weightSum += function.weight();
                 if (formula.functionMode() == ScoreFormula.FunctionMode.FIRST) {
@@ -116,8 +118,9 @@ final class FunctionScoreWeight extends Weight {
         if (!inner.isMatch()) {
             return inner;
         }
-        double factor = computeFactor(openFunctions(leaf, 1), docId);
-        float score = computeScore(query.needsQueryScore() ? inner.getValue().floatValue() : 0, factor);
+        float queryScore = query.needsQueryScore() ? inner.getValue().floatValue() : 0;
+        double factor = computeFactor(openFunctions(leaf, 1), docId, queryScore);
+        float score = computeScore(queryScore, factor);
         Explanation result = Explanation.match(
                 score,
                 "function score, boost mode [" + formula.boostMode() + "] of:",
@@ -170,8 +173,8 @@ final class FunctionScoreWeight extends Weight {
         public float score() throws IOException {
             if (scoredDocId != docID()) {
                 scoredDocId = docID();
-                score = computeScore(
-                        query.needsQueryScore() ? inner.score() : 0, computeFactor(functions, scoredDocId));
+                float queryScore = query.needsQueryScore() ? inner.score() : 0;
+                score = computeScore(queryScore, computeFactor(functions, scoredDocId, queryScore));
             }
             return score;
         }

@@ -8,8 +8,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Builds queries of the DSL, for the searches that a gateway derives from a client's search. */
 public final class JsonQueries {
-    /** The parameter of {@code terms} that skips a keyword's normalizer, which may change a term that it has produced. */
-    static final String NORMALIZED_KEY = "_normalized";
+    /** The parameter of {@code terms} that skips a keyword's normalizer, which may change a term that it has produced. In a {@code range}, it skips the rounding of a {@code scaled_float}. */
+    public static final String NORMALIZED_KEY = "_normalized";
 
     private JsonQueries() {}
 

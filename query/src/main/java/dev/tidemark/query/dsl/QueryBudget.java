@@ -20,6 +20,9 @@ final class QueryBudget {
     /** Each fuzzy term builds Levenshtein automata, and intersects them with a dictionary. */
     private static final int MAX_FUZZY_BYTES = 2048;
 
+    /** Each script that is not cached is compiled to a class. */
+    private static final int MAX_SCRIPT_COUNT = 16;
+
     private final int maxClauseCount = IndexSearcher.getMaxClauseCount();
     private final AnalysisBudget analysis = AnalysisBudget.createQueryBudget();
     private long clauseCount;
@@ -29,6 +32,7 @@ final class QueryBudget {
     private long selectedFieldCount;
     private long automatonBytes;
     private long fuzzyBytes;
+    private long scriptCount;
 
     /** Counts a query of the DSL. Lucene applies the exact limit after it has merged and flattened the clauses. */
     void addClause() {
@@ -76,6 +80,10 @@ final class QueryBudget {
                 MAX_AUTOMATON_BYTES,
                 "the [prefix] values and [range] bounds on text and keyword fields",
                 "bytes");
+    }
+
+    void addScript() {
+        checkTotal(++scriptCount, MAX_SCRIPT_COUNT, "the queries", "scripts");
     }
 
     void addFuzzyTerm(BytesRef term) {

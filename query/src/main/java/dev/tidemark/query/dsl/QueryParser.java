@@ -110,6 +110,8 @@ public final class QueryParser {
             case "geo_distance" -> finishQuery(parseGeoDistance(body), body);
             case "multi_match" -> finishQuery(new TextQueries(schema, fieldQueries, body).parseMultiMatch(), body);
             case "function_score" -> finishQuery(createFunctionParser(depth).parseFunctionScore(body), body);
+            case "script_score" -> finishQuery(createFunctionParser(depth).parseScriptScore(body), body);
+            case "rank_feature" -> finishQuery(RankFeature.parseQuery(schema, body), body);
             case "boosting" -> {
                 Query boosting = createFunctionParser(depth).parseBoosting(body);
                 body.rejectUnreadKeys();

@@ -45,12 +45,12 @@ public record RandomScore(String fieldName, boolean numeric, long seed) implemen
         }
         if (fieldName.equals(StoredDocuments.ID_FIELD)) {
             StoredDocuments documents = new StoredDocuments(reader);
-            return docId -> computeValue(HashRange.hashId(documents
+            return (docId, _) -> computeValue(HashRange.hashId(documents
                     .readContent(docId, documents.readContentSeqNo(docId))
                     .id()));
         }
         SortedSetDocValues values = DocValues.getSortedSet(reader, fieldName);
-        return docId -> values.advanceExact(docId)
+        return (docId, _) -> values.advanceExact(docId)
                 ? computeValue(StringHelper.murmurhash3_x86_32(values.lookupOrd(values.nextOrd()), 0))
                 : computeMissingValue();
     }

@@ -18,6 +18,11 @@ public final class ShardDependentQuery extends Query {
 
         /** Returns queries that together match whatever an expansion could, for highlighting. */
         Stream<Query> streamUnexpandedQueries();
+
+        /** Returns false if the shard decides only the scores. */
+        default boolean affectsMatches() {
+            return !(this instanceof CrossFieldTerms);
+        }
     }
 
     ShardDependentQuery(Expansion expansion) {
@@ -31,8 +36,7 @@ public final class ShardDependentQuery extends Query {
 
             @Override
             public void visitLeaf(Query leaf) {
-                dependent |= leaf instanceof ShardDependentQuery expanded
-                        && !(expanded.expansion instanceof CrossFieldTerms);
+                dependent |= leaf instanceof ShardDependentQuery expanded && expanded.expansion.affectsMatches();
             }
 
             @Override

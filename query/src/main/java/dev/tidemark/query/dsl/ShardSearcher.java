@@ -19,6 +19,9 @@ public abstract class ShardSearcher extends IndexSearcher {
     /** Returns the number of tokens in the field of all live documents, or 1 if there is none. */
     public abstract long countTokens(String fieldName) throws IOException;
 
+    /** Returns the default pivot of a {@code rank_feature} field, from the live documents. */
+    public abstract float computeFeaturePivot(String fieldName) throws IOException;
+
     /** Returns the first {@code maxCount} terms of live documents that start with {@code prefix}. */
     public abstract List<Term> listCompletions(Term prefix, int maxCount) throws IOException;
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public interface ValueFunction {
     /** Evaluates the function for ascending doc ids of one segment. */
     interface SegmentValues {
-        double computeValue(int docId) throws IOException;
+        double computeValue(int docId, float queryScore) throws IOException;
     }
 
     /** Returns the field whose numeric doc values are the argument. If null, only {@link #openSegment} evaluates. */
@@ -26,6 +26,11 @@ public interface ValueFunction {
     /** Returns an upper bound of {@link #computeValue} in an inclusive range; infinity if none is known. */
     double computeMaxValue(long minEncoded, long maxEncoded);
 
+    /** Returns whether {@link SegmentValues} reads the score of the inner query. */
+    default boolean needsQueryScore() {
+        return false;
+    }
+
     /** Returns the result for the current document of {@code values}, which has several. */
     default double computeMultiValue(SortedNumericDocValues values) throws IOException {
         return computeValue(values.nextValue());
@@ -33,7 +38,7 @@ public interface ValueFunction {
 
     default SegmentValues openSegment(LeafReader reader) throws IOException {
         SortedNumericDocValues values = DocValues.getSortedNumeric(reader, findFieldName());
-        return docId -> {
+        return (docId, _) -> {
             if (!values.advanceExact(docId)) {
                 return computeMissingValue();
             }

@@ -103,6 +103,11 @@ public final class LiveSearcher extends ShardSearcher {
         return shard.getStatistics(fieldName, deadlineCheck).tokenCount();
     }
 
+    @Override
+    public float computeFeaturePivot(String fieldName) throws IOException {
+        return shard.getCache().featurePivots.computePivot(getSegments(), fieldName, deadlineCheck);
+    }
+
     public List<CachedSegment> getSegments() {
         return shard.getSegments();
     }

@@ -17,6 +17,8 @@ import org.apache.lucene.index.Terms;
 
 /** What a node keeps in memory for its disk segments: their access paths, and the lengths of their text fields. Thread-safe. */
 public final class SegmentCache {
+    final FeaturePivots featurePivots = new FeaturePivots();
+
     private final AccessPathManager paths;
 
     /** An entry is removed when its segment closes. */

@@ -49,7 +49,7 @@ final class FunctionEvaluator {
                         definitions.get(i),
                         matcher,
                         column,
-                        values == null || column != null ? null : values.openSegment(segment.getReader())));
+                        values == null || column != null ? null : ScriptColumns.openFunction(values, segment)));
             }
         }
     }
@@ -104,7 +104,7 @@ final class FunctionEvaluator {
             float weight = function.definition().weight();
             for (int i = 0; i < count; i++) {
                 if (matchCounts[i] > 0 && !(firstOnly && functionCounts[i] > 0)) {
-                    double value = computeValue(function, docIds[i], arguments[i]) * weight;
+                    double value = computeValue(function, docIds[i], arguments[i], queryScores[i]) * weight;
                     factors[i] = functionCounts[i]++ == 0 ? value : formula.accumulateValue(factors[i], value);
                     weightSums[i] += weight;
                 }
@@ -164,12 +164,13 @@ final class FunctionEvaluator {
         return remainder;
     }
 
-    private static double computeValue(SegmentFunction function, int docId, long argument) throws IOException {
+    private static double computeValue(SegmentFunction function, int docId, long argument, float queryScore)
+            throws IOException {
         ValueFunction values = function.definition().values();
         if (values == null || function.column() == null) {
             return function.uncachedValues() == null
                     ? 1
-                    : function.uncachedValues().computeValue(docId);
+                    : function.uncachedValues().computeValue(docId, queryScore);
         }
         return function.column().hasValue(docId) ? values.computeValue(argument) : values.computeMissingValue();
     }

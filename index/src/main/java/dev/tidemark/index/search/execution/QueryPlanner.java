@@ -247,6 +247,9 @@ public final class QueryPlanner {
     }
 
     private Plan compileFunctions(FunctionScoreQuery query, Scoring scoring) throws IOException {
+        if (query.boostsResult()) {
+            return compileFunctions(query.applyResultBoost(scoring.boost()), new Scoring(1, scoring.needed()));
+        }
         if (!scoring.needed() && !query.getFormula().hasMinScore()) {
             return compileQuery(query.getQuery(), scoring);
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.sort;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.mapping.NumericType;
 import dev.tidemark.mapping.StoredDocuments;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -76,6 +77,13 @@ public final class HitOrder {
         this.searchAfter = searchAfter;
     }
 
+    /** Returns {@code hit}, which is in relevance order, with another score. */
+    public static TopHitsCollector.Candidate replaceScore(TopHitsCollector.Candidate hit, float score) {
+        Object[] values = hit.values().clone();
+        values[0] = NumericType.FLOAT.encodeDouble(score);
+        return new TopHitsCollector.Candidate(hit.segmentIndex(), hit.docId(), score, values);
+    }
+
     public long getContentSeqNo(Object[] values) {
         return (Long) values[contentSeqNoIndex];
     }
@@ -94,7 +102,7 @@ public final class HitOrder {
         return columns[0] instanceof SortColumn.Score score && score.descending();
     }
 
-    int compareValues(Object[] left, Object[] right) {
+    public int compareValues(Object[] left, Object[] right) {
         for (int i = 0; i < columns.length; i++) {
             int order = compareValue(i, left[i], right[i]);
             if (order != 0) {

@@ -1,0 +1,29 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
+import tools.jackson.databind.JsonNode;
+
+/** Refuses the parts of a search that an index node of release 0.3.0 lacks, so that the answer does not depend on the chosen replica. */
+final class SearchVersionCheck {
+    private SearchVersionCheck() {}
+
+    static void checkSearch(JsonNode body, Catalog catalog) {
+        if (catalog.supports(ClusterVersion.V0_4)) {
+            return;
+        }
+        if (body.has("rescore")) {
+            throw createError("rescore");
+        }
+        // A field or an aggregation may have the same name, but then has no such parameter.
+        if (body.findValues("script_score").stream().anyMatch(value -> value.has("script"))) {
+            throw createError("script_score");
+        }
+    }
+
+    private static ApiException createError(String feature) {
+        return ApiException.illegalArgument("[" + feature + "] needs the cluster version "
+                + ClusterVersion.V0_4.getLabel() + "; upgrade every node");
+    }
+}

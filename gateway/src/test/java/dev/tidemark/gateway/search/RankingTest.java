@@ -1,0 +1,122 @@
+package dev.tidemark.gateway.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tidemark.core.catalog.ClusterVersion;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class RankingTest {
+    private static SmallIndex index;
+
+    @BeforeAll
+    static void createIndex() throws IOException {
+        index = new SmallIndex(
+                "'number_of_shards': 1",
+                "'brand': {'type': 'keyword'}, 'favourites': {'type': 'long'}, 'views': {'type': 'long'}, 'quality': {'type': 'rank_feature'},"
+                        + " 'price': {'type': 'scaled_float', 'scaling_factor': 100}",
+                "{'brand': 'a', 'favourites': 10, 'views': 80, 'quality': 2, 'price': 19.994}",
+                "{'brand': 'b', 'favourites': [30, 40], 'views': 40, 'quality': 8, 'price': 19.996}",
+                "{'brand': 'c', 'favourites': 5}");
+    }
+
+    @AfterAll
+    static void closeIndex() {
+        index.close();
+    }
+
+    /** A backtick in {@code source} stands for a single quote. */
+    private static String createScriptScore(String source, String parameters) {
+        return "{'script_score': {'query': {'match_all': {'boost': 4}}, 'script': {'source': '%s', 'params': {'prior': 20}}%s}}"
+                .formatted(source.replace("`", "\\u0027"), parameters);
+    }
+
+    private static void assertScores(String query, double... expected) {
+        assertThat(index.searchScores(query)).as(query).containsExactly(expected, within(1e-6));
+    }
+
+    @Test
+    void scoresByArithmeticOverFieldsParametersAndTheQueryScore() {
+        String ratio = "doc[`favourites`].value / (doc[`views`].value + params.prior)";
+        assertScores(createScriptScore(ratio, ""), 0.5, 0.25, 0.1);
+        assertScores(createScriptScore(ratio, ", 'boost': 2, 'min_score': 0.4"), 1, 0.5);
+        assertScores(
+                createScriptScore("return doc[`views`].size() == 0 ? 1 : Math.sqrt(_score);", ", 'boost': 3"), 6, 6, 3);
+    }
+
+    @Test
+    void refusesScriptsBeyondArithmeticAndItsLimits() {
+        Map.of(
+                        "while (true) {}",
+                        "one arithmetic expression",
+                        "System.exit(1)",
+                        "System.exit",
+                        "params.absent",
+                        "params.absent",
+                        "doc[`brand`].value",
+                        "[brand]",
+                        "doc[`quality`].value",
+                        "[quality]",
+                        "params._source.views",
+                        "_source",
+                        "0 - 1",
+                        "not negative",
+                        "0 / 0",
+                        "NaN",
+                        "(".repeat(2000) + "1" + ")".repeat(2000),
+                        "one arithmetic expression",
+                        "1+".repeat(3000) + "1",
+                        "maximum is 4096")
+                .forEach((source, reason) ->
+                        index.assertRefused("{'query': " + createScriptScore(source, "") + "}", reason));
+        index.assertRefused(
+                "{'query': {'bool': {'should': " + Collections.nCopies(17, createScriptScore("1", "")) + "}}}",
+                "16 scripts");
+    }
+
+    @Test
+    void rescoresOnlyTheWindow() {
+        String search =
+                "{'match_all': {}}, 'rescore': {'window_size': 2, 'query': {'query_weight': 0.5, 'rescore_query': "
+                        + createScriptScore("doc[`favourites`].value", "") + "}}";
+        assertScores(search, 30.5, 10.5, 0.5);
+        assertThat(index.searchIds(search + ", 'size': 1")).containsExactly(2);
+        index.assertRefused("{'query': " + search + ", 'sort': 'views'}", "[sort]");
+        index.assertRefused("{'query': " + search + ", 'collapse': {'field': 'brand'}}", "[rescore]");
+    }
+
+    @Test
+    void scoresByARankFeature() {
+        assertScores("{'rank_feature': {'field': 'quality'}}", 8 / 12.0, 2 / 6.0);
+        assertScores("{'rank_feature': {'field': 'quality', 'linear': {}, 'boost': 2}}", 16, 4);
+        index.assertRefused("{'query': {'term': {'quality': 2}}}", "supports only [rank_feature]");
+    }
+
+    @Test
+    void roundsScaledFloatsInQueriesButNotInTheFiltersOfBuckets() {
+        assertThat(index.searchIds("{'term': {'price': 19.991}}")).containsExactly(1);
+        JsonNode buckets = index.executeSearch(
+                        "{'aggs': {'a': {'histogram': {'field': 'price', 'interval': 10}, 'aggs': {'b': {'top_hits': {}}}}}}")
+                .at("/aggregations/a/buckets");
+        assertThat(buckets.valueStream().map(bucket -> bucket.findValuesAsString("_id")))
+                .containsExactly(List.of("1"), List.of("2"));
+    }
+
+    @Test
+    void awaitsTheClusterVersion() {
+        index.fixture.setClusterVersion(ClusterVersion.V0_3);
+        try {
+            index.assertRefused("{'query': " + createScriptScore("1", "") + "}", "cluster version");
+            index.assertRefused("{'rescore': {'query': {'rescore_query': {'match_all': {}}}}}", "cluster version");
+        } finally {
+            index.fixture.setClusterVersion(ClusterVersion.LATEST);
+        }
+    }
+}
