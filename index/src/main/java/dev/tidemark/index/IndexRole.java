@@ -102,7 +102,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         .reportDiskUsage(() -> diskUsage));
         pollDiskUsage(context, diskExecutor);
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
-        searchService = ShardSearchService.start(context, this, scheduler.getReadQueue());
+        searchService = ShardSearchService.start(context, this, scheduler);
         searchService.getPathService().openProfileFile(new FileDisk(directory));
         storage.addDerivedIndex(searchService.getPathService().getManager());
         storage.setSegmentWarmer(searchService::warmSegments);

@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A leaf field: how its values are validated and indexed. */
 public abstract sealed class FieldMapping implements Mapping
-        permits TextMapping, KeywordMapping, NumericMapping, GeoPointMapping {
+        permits TextMapping, KeywordMapping, NumericMapping, GeoPointMapping, VectorMapping {
     /** Holds the names of a document's fields that have neither norms nor doc values, for {@code exists}, and its {@link UnmappedPaths}. */
     static final String FIELD_NAMES_FIELD = "_field_names";
 

@@ -23,7 +23,7 @@ public final class Layouts {
 
     /** OpenSearch's settings that cannot change an answer. They are accepted, and not stored. */
     private static final Pattern IGNORED_SETTINGS = Pattern.compile(
-            "refresh_interval|number_of_routing_shards|priority"
+            "refresh_interval|number_of_routing_shards|priority|knn|knn\\.algo_param\\.ef_search"
                     + "|analysis\\.filter\\.[^.]+\\.updateable"
                     + "|max_(ngram_diff|shingle_diff|result_window)|mapping\\.\\w+\\.limit|write\\.wait_for_active_shards"
                     + "|(translog|merge|store|unassigned|soft_deletes|search\\.idle)\\..+|(queries|requests)\\.cache\\.enabled?"

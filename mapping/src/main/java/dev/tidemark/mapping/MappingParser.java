@@ -212,6 +212,7 @@ final class MappingParser {
                 case "text" -> new TextMapping(name, reader, analyzers);
                 case "keyword" -> new KeywordMapping(name, reader, analyzers);
                 case "geo_point" -> new GeoPointMapping(name, reader, indexingVersion);
+                case VectorMapping.TYPE_NAME -> new VectorMapping(name, reader);
                 case RankFeatureMapping.TYPE_NAME -> new RankFeatureMapping(name, reader);
                 case NumericMapping.SCALED_FLOAT ->
                     new NumericMapping(name, NumericType.DOUBLE, reader, indexingVersion);
@@ -229,7 +230,7 @@ final class MappingParser {
         // Term vectors serve only highlighting, which analyzes the source instead.
         reader.findString("term_vector");
 
-        if (field instanceof GeoPointMapping) {
+        if (field instanceof GeoPointMapping || field instanceof VectorMapping) {
             return field;
         }
         copyTargetNames.put(field, reader.listStrings("copy_to"));

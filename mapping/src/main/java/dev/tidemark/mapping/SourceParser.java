@@ -171,6 +171,8 @@ final class SourceParser {
             parseValue(object.nestedStructure());
         } else if (mapping instanceof GeoPointMapping field && token.isStructStart()) {
             parsePoints(field);
+        } else if (mapping instanceof VectorMapping field && token != JsonToken.VALUE_NULL) {
+            parseVector(field);
         } else if (token == JsonToken.START_ARRAY) {
             while (parser.nextToken() != JsonToken.END_ARRAY) {
                 parseValue(mapping);
@@ -283,6 +285,15 @@ final class SourceParser {
         filledFields = filledFields == null ? new HashSet<>() : filledFields;
         if (!filledFields.add(field)) {
             throw createFieldError(field, "the field takes one value per document");
+        }
+    }
+
+    private void parseVector(VectorMapping field) {
+        checkFirstValue(field);
+        try {
+            field.addVector(parser, document);
+        } catch (IllegalArgumentException e) {
+            handleMalformedValue(field, e);
         }
     }
 

@@ -138,7 +138,7 @@ public final class RankingComparison {
                             "prices",
                             random.pickOne(
                                     createObject("stats", createObject("field", "price")),
-                                    createObject("terms", createObject("field", "price")),
+                                    createObject("terms", createObject("field", "price", "shard_size", 1000)),
                                     createObject("histogram", createObject("field", "price", "interval", 2))));
         }
         if (random.nextBoolean(60)) {
@@ -155,7 +155,11 @@ public final class RankingComparison {
                 "query",
                 createObject(
                         "script_score",
-                        createObject("query", createFilter(), "script", "Math.sqrt(doc['rank'].value + 0.37)")),
+                        createObject(
+                                "query",
+                                createFilter(),
+                                "script",
+                                createObject("source", "Math.sqrt(doc['rank'].value + 0.37)"))),
                 "rescore",
                 random.createList(
                         1,

@@ -30,5 +30,8 @@ public final class SearchSettings {
     /** The share of the memory outside the heap for access paths. */
     public static final Setting<Double> POSTINGS_CACHE_RATIO = Setting.ofRatio("search.postings_cache_ratio", 0.25);
 
+    /** The share of the memory outside the heap for quantized vectors and their graphs. With 0, every {@code knn} query is exact. */
+    public static final Setting<Double> VECTOR_CACHE_RATIO = Setting.ofRatio("search.vector_cache_ratio", 0.25);
+
     private SearchSettings() {}
 }

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One attempt of a search. The gateway composes {@code collapse}, {@code top_hits} and {@code suggest} from several reads. */
+/** One attempt of a search. The gateway composes {@code collapse}, {@code hybrid}, {@code top_hits} and {@code suggest} from several reads. */
 final class ComposedSearch {
     private ComposedSearch() {}
 
@@ -24,13 +24,17 @@ final class ComposedSearch {
         if (!isComposed(search)) {
             return new SearchOperation(search, task, session, limits, responseByteCount).executeSearch();
         }
-        return composeResponse(new SubSearches(search, task, session, limits, responseByteCount), search.body())
+        SubSearches searches = new SubSearches(search, task, session, limits, responseByteCount);
+        return (HybridSearch.isHybrid(search.body())
+                        ? new HybridSearch(searches).executeSearch()
+                        : composeResponse(searches, search.body()))
                 .thenApply(result -> createWriter(200, search.indexName(), result));
     }
 
     static boolean isComposed(Search search) {
         return search.body().has("collapse")
                 || search.body().has("suggest")
+                || HybridSearch.isHybrid(search.body())
                 || TopHitsSearches.hasTopHits(search.body());
     }
 

@@ -16,6 +16,9 @@ final class SearchVersionCheck {
         if (body.has("rescore")) {
             throw createError("rescore");
         }
+        if (HybridSearch.isHybrid(body)) {
+            throw createError("hybrid");
+        }
         // A field or an aggregation may have the same name, but then has no such parameter.
         if (body.findValues("script_score").stream().anyMatch(value -> value.has("script"))) {
             throw createError("script_score");

@@ -168,8 +168,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 random,
                 new SimpleMeterRegistry());
         metrics = context.metrics();
-        service = ShardSearchService.start(
-                context, this, IndexRole.createScheduler(context).getReadQueue());
+        service = ShardSearchService.start(context, this, IndexRole.createScheduler(context));
         forceAccessPaths();
         for (int shardNumber = 0; shardNumber < layout.shardCount(); shardNumber++) {
             HashRange range = HashRange.ofShard(shardNumber, layout.shardCount());

@@ -15,7 +15,7 @@ import org.apache.lucene.util.Constants;
  * Maps memory that the kernel commits on first use, and may back with transparent huge pages. They save about 5% of a search; see
  * journal/search-cost.md. An arena's own memory cannot have them, because it is written before they can be requested.
  */
-final class HugePages {
+public final class HugePages {
     private static final long MIN_MAPPED_BYTES = 1 << 20;
     private static final int PROT_READ_WRITE = 3;
     private static final int MAP_PRIVATE_ANONYMOUS = Constants.LINUX ? 0x22 : 0x1002;
@@ -31,7 +31,7 @@ final class HugePages {
     private HugePages() {}
 
     /** Returns zeroed memory that is freed when {@code arena} closes. */
-    static MemorySegment allocateMemory(Arena arena, long byteCount) {
+    public static MemorySegment allocateMemory(Arena arena, long byteCount) {
         if (byteCount < MIN_MAPPED_BYTES) {
             return arena.allocate(byteCount, Long.BYTES);
         }

@@ -172,8 +172,7 @@ final class NodeSearch {
                 !planners.containsKey(shard);
                 i += segments.get(i).data().getShard().getSegments().size()) {
             if (segments.get(i).data().getShard().equals(shard)) {
-                LiveSearcher searcher =
-                        new LiveSearcher(segments.get(i).view().getSearcher(), shard, deadline::throwIfExpired);
+                LiveSearcher searcher = new VectorSearcher(segments.get(i).view(), shard, deadline::throwIfExpired);
                 planners.put(shard, new QueryPlanner(searcher));
             }
         }

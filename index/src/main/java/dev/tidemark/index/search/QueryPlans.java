@@ -20,6 +20,10 @@ final class QueryPlans {
     private final boolean scored;
     private final IdentityHashMap<CachedShard, Plan> plans = new IdentityHashMap<>(4);
 
+    interface BatchConsumer {
+        void acceptDocuments(int[] docIds, int count) throws IOException;
+    }
+
     QueryPlans(Function<CachedShard, QueryPlanner> planners, Query query, boolean scored) {
         this.planners = planners;
         this.query = query;
@@ -42,6 +46,12 @@ final class QueryPlans {
 
     /** Passes all live matches in {@code segment} to {@code collector}, and finishes it. */
     void collectMatches(CachedSegment segment, AggregationPass.SegmentCollector collector) throws IOException {
+        visitMatches(segment, collector::collectDocuments);
+        collector.finish();
+    }
+
+    /** Passes all live matches in {@code segment} to {@code consumer}, in ascending order. */
+    void visitMatches(CachedSegment segment, BatchConsumer consumer) throws IOException {
         DocRange range = DocRange.ofSegment(segment);
         Matcher matcher = range.end() == 0 ? null : getPlan(segment).openMatcher(range, range.end(), 0);
         if (matcher != null) {
@@ -53,11 +63,10 @@ final class QueryPlans {
             int to = Math.min(range.end(), matcher.findWindowEnd(from, Workspace.BATCH_SIZE));
             int count = matcher.readLiveMatches(segment, from, to, docIds);
             if (count > 0) {
-                collector.collectDocuments(docIds, count);
+                consumer.acceptDocuments(docIds, count);
             }
             from = to;
         }
         Workspace.getCurrent().ints.releaseElement();
-        collector.finish();
     }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.index.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.index.search.cache.LiveSearcher;
+import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
@@ -40,6 +41,7 @@ final class ShardInspection {
         Schema schema = Schema.of(views.getFirst().getLayout());
         JsonNode body = Json.MAPPER.readTree(request.body());
         String id = request.explainedId();
+        Workspace.getCurrent().startSearch(deadline::throwIfExpired, budget::addWorkingBytes);
         ReservingOutput output = new ReservingOutput(budget::addBytes);
         try (JsonGenerator generator = Json.MAPPER.createGenerator(output).writeStartArray()) {
             for (ShardView view : views) {
@@ -60,6 +62,8 @@ final class ShardInspection {
             generator.writeEndArray();
         } catch (IllegalArgumentException | IndexSearcher.TooManyClauses e) {
             throw new ApiException(400, "query_shard_exception", "failed to execute query: " + e.getMessage(), e);
+        } finally {
+            Workspace.getCurrent().finishSearch();
         }
         return new ShardInspectRequest.Result(output.toByteArray());
     }

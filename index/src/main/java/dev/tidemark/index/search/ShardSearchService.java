@@ -13,10 +13,13 @@ import dev.tidemark.core.settings.SearchSettings;
 import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.paths.AccessPathService;
 import dev.tidemark.index.paths.CopyLeases;
+import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.runtime.ReadQueue;
+import dev.tidemark.index.runtime.WorkClass;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.SegmentCache;
+import dev.tidemark.index.vector.VectorIndexes;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.mapping.StoredDocuments;
@@ -66,6 +69,8 @@ public final class ShardSearchService implements AutoCloseable {
     /** A search with a larger body is parsed only by its own thread. */
     private static final int MAX_PARSED_AHEAD_BYTES = 2 << 10;
 
+    private static final long MIN_GRAPH_BUILD_BYTES = 16 << 20;
+
     private final RoleContext context;
     private final PinnedViews shardViews;
     private final SearchLimits limits;
@@ -73,6 +78,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final ReadQueue readQueue;
 
     private final AccessPathService pathService;
+    private final VectorIndexes vectorIndexes;
     private final SegmentCache cache;
     private final AggregationCache aggregationCache;
     private final ResponseCache responseCache;
@@ -84,7 +90,7 @@ public final class ShardSearchService implements AutoCloseable {
 
     private record ActiveSearch(String gatewayNode, long searchId, SearchDeadline deadline) {}
 
-    private ShardSearchService(RoleContext context, ShardViews shardViews, ReadQueue readQueue) {
+    private ShardSearchService(RoleContext context, ShardViews shardViews, CpuScheduler scheduler) {
         this.context = context;
 
         limits = SearchLimits.readLimits(context.settings());
@@ -96,7 +102,7 @@ public final class ShardSearchService implements AutoCloseable {
                 new PinnedViews.HeapLimits(pinnedBytes, pinnedBytes + heap.getBytes(Pool.LIVE_BUFFERS)),
                 task -> Thread.ofPlatform().name("point-in-time-copy").daemon().start(task));
         largeFetchPermits = FetchBudget.createPermits(limits, heap.getBytes(Pool.LARGE_READS));
-        this.readQueue = readQueue;
+        readQueue = scheduler.getReadQueue();
         long cacheBytes = heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO);
         long aggregationCacheBytes = cacheBytes / 8;
         long responseCacheBytes = cacheBytes / 32;
@@ -105,7 +111,14 @@ public final class ShardSearchService implements AutoCloseable {
         pathService = new AccessPathService(
                 new AccessPathManager.Limits(pathBytes, Math.max(MIN_UNDO_BYTES, cacheBytes / 2)),
                 this::handleBuildFailure);
-        cache = new SegmentCache(pathService.getManager());
+        vectorIndexes = new VectorIndexes(
+                new VectorIndexes.Limits(
+                        (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.VECTOR_CACHE_RATIO)),
+                        Math.max(MIN_GRAPH_BUILD_BYTES, cacheBytes / 4)),
+                (shard, build) -> scheduler.runTask(shard, WorkClass.MAINTENANCE, build),
+                this::handleBuildFailure);
+        vectorIndexes.registerMeters(context.metrics());
+        cache = new SegmentCache(pathService.getManager(), vectorIndexes);
         cache.getPaths().registerMeters(context.metrics());
         readerDistance = context.metrics().summary("tidemark.search.reader.distance.ticks");
         aggregationCache = new AggregationCache(aggregationCacheBytes);
@@ -126,8 +139,8 @@ public final class ShardSearchService implements AutoCloseable {
         return Math.max(0, totalBytes - Runtime.getRuntime().maxMemory());
     }
 
-    public static ShardSearchService start(RoleContext context, ShardViews shardViews, ReadQueue readQueue) {
-        ShardSearchService service = new ShardSearchService(context, shardViews, readQueue);
+    public static ShardSearchService start(RoleContext context, ShardViews shardViews, CpuScheduler scheduler) {
+        ShardSearchService service = new ShardSearchService(context, shardViews, scheduler);
         IndexSearcher.setMaxClauseCount(service.limits.maxClauseCount());
         context.endpoint().onRequest(ShardSearchRequest.class, Runnable::run, service::handleSearch);
         context.endpoint().onRequest(ShardInspectRequest.class, Runnable::run, service::handleInspection);
@@ -199,10 +212,8 @@ public final class ShardSearchService implements AutoCloseable {
         deadline.lowerTimeout(Duration.ofMillis(request.timeoutMillis()));
         ActiveSearch search = new ActiveSearch(sender.node(), request.searchId(), deadline);
         activeSearches.add(search);
-        Function<ShardView, LiveSearcher> searchers = view -> new LiveSearcher(
-                view.getSearcher(),
-                Segment.getCachedShard(view, cache, this::handleBuildFailure),
-                deadline::throwIfExpired);
+        Function<ShardView, LiveSearcher> searchers = view -> new VectorSearcher(
+                view, Segment.getCachedShard(view, cache, this::handleBuildFailure), deadline::throwIfExpired);
         return submitRead(false, request.watermark(), request.shards(), deadline, (views, budget) -> {
                     try (CopyLeases.Lease _ = cache.openLease()) {
                         return ShardInspection.inspectShards(request, views, searchers, limits, deadline, budget);
@@ -416,6 +427,7 @@ public final class ShardSearchService implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        vectorIndexes.close();
         pathService.close();
     }
 }

@@ -9,6 +9,7 @@ import dev.tidemark.mapping.KeywordMapping;
 import dev.tidemark.mapping.NumericMapping;
 import dev.tidemark.mapping.NumericType;
 import dev.tidemark.mapping.TextMapping;
+import dev.tidemark.mapping.VectorMapping;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -70,7 +71,7 @@ final class FieldQueries {
             when numeric.getType() == NumericType.BOOLEAN && field.isIndexed() ->
                 new TermQuery(numeric.createBooleanTerm(numeric.parseValue(value)));
             case NumericMapping numeric -> createNumericQuery(numeric, encodeValue(numeric, value));
-            case GeoPointMapping _ -> throw createTypeError(field, "term");
+            case GeoPointMapping _, VectorMapping _ -> throw createTypeError(field, "term");
         };
     }
 

@@ -23,6 +23,8 @@ final class QueryBudget {
     /** Each script that is not cached is compiled to a class. */
     private static final int MAX_SCRIPT_COUNT = 16;
 
+    private static final int MAX_NEIGHBOR_SEARCH_COUNT = 16;
+
     private final int maxClauseCount = IndexSearcher.getMaxClauseCount();
     private final AnalysisBudget analysis = AnalysisBudget.createQueryBudget();
     private long clauseCount;
@@ -33,6 +35,7 @@ final class QueryBudget {
     private long automatonBytes;
     private long fuzzyBytes;
     private long scriptCount;
+    private long neighborSearchCount;
 
     /** Counts a query of the DSL. Lucene applies the exact limit after it has merged and flattened the clauses. */
     void addClause() {
@@ -80,6 +83,10 @@ final class QueryBudget {
                 MAX_AUTOMATON_BYTES,
                 "the [prefix] values and [range] bounds on text and keyword fields",
                 "bytes");
+    }
+
+    void addNeighborSearch() {
+        checkTotal(++neighborSearchCount, MAX_NEIGHBOR_SEARCH_COUNT, "the queries", "[knn] clauses");
     }
 
     void addScript() {

@@ -112,6 +112,17 @@ public final class QueryParser {
             case "function_score" -> finishQuery(createFunctionParser(depth).parseFunctionScore(body), body);
             case "script_score" -> finishQuery(createFunctionParser(depth).parseScriptScore(body), body);
             case "rank_feature" -> finishQuery(RankFeature.parseQuery(schema, body), body);
+            case "knn" ->
+                parseFieldQuery(
+                        type,
+                        body,
+                        null,
+                        (name, parameters) -> NeighborRequest.parseQuery(
+                                schema.resolveField(name),
+                                parameters,
+                                fieldQueries.budget,
+                                filter -> parseClause(filter, depth + 1)));
+            case "hybrid" -> throw body.createError("must be the top-level query of a search without [scroll]");
             case "boosting" -> {
                 Query boosting = createFunctionParser(depth).parseBoosting(body);
                 body.rejectUnreadKeys();

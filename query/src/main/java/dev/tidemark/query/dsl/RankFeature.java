@@ -73,7 +73,7 @@ record RankFeature(String fieldName, DoubleUnaryOperator curve) implements Value
                 yield value -> Math.log(scalingFactor + value);
             }
             case "sigmoid" -> {
-                float pivot = readPivot(parameters, field);
+                float pivot = readPositiveFloat(parameters, "pivot");
                 float exponent = readPositiveFloat(parameters, "exponent");
                 yield value -> computeSigmoid(value, pivot, exponent);
             }
@@ -81,15 +81,10 @@ record RankFeature(String fieldName, DoubleUnaryOperator curve) implements Value
                 if (parameters.findNode("pivot") == null) {
                     yield null;
                 }
-                float pivot = readPivot(parameters, field);
+                float pivot = readPositiveFloat(parameters, "pivot");
                 yield value -> computeSaturation(value, pivot);
             }
         };
-    }
-
-    private static float readPivot(JsonObjectReader parameters, RankFeatureMapping field) {
-        float pivot = readPositiveFloat(parameters, "pivot");
-        return field.hasPositiveScoreImpact() ? pivot : 1 / pivot;
     }
 
     private static float readPositiveFloat(JsonObjectReader parameters, String key) {

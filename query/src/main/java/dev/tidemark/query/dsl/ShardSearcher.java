@@ -5,6 +5,7 @@ import java.util.List;
 import org.apache.lucene.index.IndexReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
 
 /** The terms and statistics of one shard, from which a {@link ShardDependentQuery} is expanded. */
 public abstract class ShardSearcher extends IndexSearcher {
@@ -21,6 +22,11 @@ public abstract class ShardSearcher extends IndexSearcher {
 
     /** Returns the default pivot of a {@code rank_feature} field, from the live documents. */
     public abstract float computeFeaturePivot(String fieldName) throws IOException;
+
+    /** Returns a {@link ScoredDocsQuery} with the result of {@code request}. */
+    public Query findNeighbors(NeighborRequest request) throws IOException {
+        throw new UnsupportedOperationException("this searcher cannot execute the filter of a [knn] query");
+    }
 
     /** Returns the first {@code maxCount} terms of live documents that start with {@code prefix}. */
     public abstract List<Term> listCompletions(Term prefix, int maxCount) throws IOException;

@@ -2,6 +2,7 @@ package dev.tidemark.index.search.cache;
 
 import dev.tidemark.index.paths.PathHandle;
 import dev.tidemark.index.segment.SegmentState;
+import dev.tidemark.index.vector.VectorIndexes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,10 @@ public final class CachedShard {
     /** Returns a number that no shard with other documents has in this process. */
     public long getReaderId() {
         return readerId;
+    }
+
+    public VectorIndexes getVectorIndexes() {
+        return cache.vectorIndexes;
     }
 
     public List<CachedSegment> getSegments() {

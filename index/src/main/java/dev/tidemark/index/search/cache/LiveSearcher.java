@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The searcher of one search in one shard. Its statistics count live documents only, so a score depends on the watermark
  * alone, and not on which deleted documents a replica has merged away. See journal/live-statistics.md.
  */
-public final class LiveSearcher extends ShardSearcher {
+public class LiveSearcher extends ShardSearcher {
     /** Stands for a term of deleted documents only, since Lucene accepts no frequency of 0. */
     private static final TermStatistics DELETED_TERM = new TermStatistics(new BytesRef(), 1, 2);
 

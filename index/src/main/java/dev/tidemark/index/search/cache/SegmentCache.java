@@ -4,6 +4,7 @@ import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.paths.CopyLeases;
 import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.segment.SegmentContent;
+import dev.tidemark.index.vector.VectorIndexes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -19,12 +20,19 @@ import org.apache.lucene.index.Terms;
 public final class SegmentCache {
     final FeaturePivots featurePivots = new FeaturePivots();
 
+    final VectorIndexes vectorIndexes;
+
     private final AccessPathManager paths;
 
     /** An entry is removed when its segment closes. */
     private final Map<SegmentInfo, SegmentLengths> lengthsBySegment = new ConcurrentHashMap<>();
 
     public SegmentCache(AccessPathManager paths) {
+        this(paths, VectorIndexes.DISABLED);
+    }
+
+    public SegmentCache(AccessPathManager paths, VectorIndexes vectorIndexes) {
+        this.vectorIndexes = vectorIndexes;
         this.paths = paths;
     }
 

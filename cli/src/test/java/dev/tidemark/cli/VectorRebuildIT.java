@@ -1,0 +1,89 @@
+package dev.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.rig.local.LocalClusterSpec;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Vector and ranking fields on real nodes: through a rebuild that adds them, updates in place and a restart. */
+class VectorRebuildIT {
+    private static final String KNN =
+            "{'knn': {'embedding': {'vector': [0, 0], 'k': 2, 'filter': {'range': {'price': {'lt': 5}}}}}}";
+    private static final String FEATURE = "{'rank_feature': {'field': 'quality'}}";
+    private static final String HYBRID = "{'hybrid': {'queries': [" + KNN + ", " + FEATURE + "]}}";
+    private static final String RATIO =
+            "{'script_score': {'query': {'match_all': {}}, 'script': {'source': 'doc[`price`].value / (doc[`views`].value + 20)'}}}";
+
+    private TestCluster cluster;
+
+    /** In {@code json}, a single quote stands for a double quote, and a backtick for a single quote. */
+    private static String replaceQuotes(String json) {
+        return json.replace('\'', '"').replace('`', '\'');
+    }
+
+    private void sendWrite(String path, String body) throws IOException {
+        cluster.execute(TestCluster.HOME, "POST", "/items/" + path, replaceQuotes(body));
+    }
+
+    private JsonNode sendQuery(String path, String query) throws IOException {
+        return cluster.executeWithRetries(
+                TestCluster.HOME, "POST", "/items/" + path, replaceQuotes("{'query': " + query + "}"));
+    }
+
+    private List<String> searchIds(String query) throws IOException {
+        return sendQuery("_search", query).findValuesAsString("_id");
+    }
+
+    @Test
+    void searchesAddedFieldsAfterUpdatesAndARestart() throws IOException {
+        try (TestCluster started =
+                TestCluster.start("vector-rebuild", LocalClusterSpec.builder().regionCount(1))) {
+            cluster = started;
+            cluster.createIndex(
+                    "items", replaceQuotes("{'settings': {'number_of_shards': 1}, 'mappings': {'dynamic': false}}"));
+            for (int id = 1; id <= 4; id++) {
+                sendWrite(
+                        "_doc/" + id,
+                        "{'embedding': [N, 0], 'price': N, 'quality': N, 'views': 0}"
+                                .replace("N", Integer.toString(id)));
+            }
+            sendWrite("_rebuild", """
+    {'mappings': {'properties': {'embedding': {'type': 'knn_vector', 'dimension': 2}, 'views': {'type': 'long'},
+     'price': {'type': 'scaled_float', 'scaling_factor': 100}, 'quality': {'type': 'rank_feature'}}}}""");
+            TestCluster.waitFor("the cutover").until(() -> searchIds(KNN).equals(List.of("1", "2")));
+            assertThat(searchIds(FEATURE)).containsExactly("4", "3", "2", "1");
+            assertThatThrownBy(() -> sendWrite("_doc/5", "{'embedding': [1]}"))
+                    .hasMessageContaining("[dimension] is 2");
+
+            cluster.execute(TestCluster.HOME, "DELETE", "/items/_doc/1", "");
+            sendWrite(
+                    "_update/2?refresh=true",
+                    "{'script': 'ctx._source.price = 4.999; ctx._source.quality += 7; ctx._source.views += 80'}");
+            assertUpdatedRankings();
+            JsonNode expectedHits = sendQuery("_search", FEATURE).get("hits");
+
+            Set<String> nodes = cluster.getProcesses().getEndpoints().nodes().keySet();
+            nodes.forEach(cluster.getProcesses()::killNode);
+            nodes.forEach(node -> cluster.getProcesses().startNode(node, false));
+            assertUpdatedRankings();
+            assertThat(sendQuery("_search", FEATURE).get("hits"))
+                    .as("a corrected pivot equals a scanned one")
+                    .isEqualTo(expectedHits);
+        }
+    }
+
+    private void assertUpdatedRankings() throws IOException {
+        assertThat(searchIds(KNN)).containsExactly("3", "4");
+        assertThat(searchIds(FEATURE)).containsExactly("2", "4", "3");
+        assertThat(searchIds(RATIO)).containsExactly("4", "3", "2");
+        assertThat(searchIds(HYBRID)).containsExactly("3", "4", "2");
+        assertThat(sendQuery("_explain/3", KNN).at("/explanation/value").asDouble())
+                .isEqualTo(0.1);
+        assertThat(sendQuery("_count", HYBRID).get("count").asInt()).isEqualTo(3);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.CachedShard;
+import dev.tidemark.index.search.cache.LiveSearcher;
+import dev.tidemark.index.search.execution.QueryPlanner;
+import dev.tidemark.index.vector.VectorIndexes;
+import dev.tidemark.index.view.ShardView;
+import dev.tidemark.query.dsl.NeighborRequest;
+import dev.tidemark.query.dsl.ScoredDocsQuery;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.lucene.search.Query;
+
+/** A {@link LiveSearcher} that also executes {@code knn} queries. Not thread-safe. */
+final class VectorSearcher extends LiveSearcher {
+    private final ShardId shardId;
+    private final VectorIndexes indexes;
+
+    /** Hits and aggregations have separate plans, and must see the same neighbors even if a graph is finished meanwhile. */
+    private final Map<NeighborRequest, Query> results = new HashMap<>();
+
+    VectorSearcher(ShardView view, CachedShard shard, Runnable deadlineCheck) {
+        super(view.getSearcher(), shard, deadlineCheck);
+        shardId = view.getShard();
+        indexes = shard.getVectorIndexes();
+    }
+
+    @Override
+    public Query findNeighbors(NeighborRequest request) throws IOException {
+        Query result = results.get(request);
+        if (result == null) {
+            NeighborSearch search = new NeighborSearch(
+                    request, getSegments(), new QueryPlans(_ -> new QueryPlanner(this), request.filter(), false));
+            for (CachedSegment segment : getSegments()) {
+                VectorIndexes.VectorIndex index = indexes.findIndex(shardId, segment.getState(), request.field());
+                if (index == null) {
+                    search.scanStoredVectors(segment);
+                } else if (!index.graphs().isEmpty() && search.trySearchGraphs(segment, index)) {
+                    indexes.countGraphSearch();
+                } else {
+                    search.scanQuantizedVectors(segment, index.vectors());
+                }
+            }
+            result = new ScoredDocsQuery(search.rankCandidates());
+            results.put(request, result);
+        }
+        return result;
+    }
+}

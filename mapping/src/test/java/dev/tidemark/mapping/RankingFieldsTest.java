@@ -1,0 +1,82 @@
+package dev.tidemark.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RankingFieldsTest {
+    private static final String VECTOR = "'knn_vector', 'dimension': 2, 'space_type': 'cosinesimil'";
+
+    private static Layout parseLayout(String typeAndParameters) {
+        return Layouts.parseLayout(
+                Json.MAPPER.readTree(("{'mappings': {'properties': {'a.b': {'type': " + typeAndParameters + "}}}}")
+                        .replace('\'', '"')),
+                null,
+                Settings.DEFAULTS);
+    }
+
+    private static void assertRefused(String typeAndParameters, String value, String expectedReason) {
+        Schema schema = Schema.of(parseLayout(typeAndParameters));
+        byte[] source = ("{'a': [{'b': " + value + "}]}").replace('\'', '"').getBytes(UTF_8);
+        assertThatThrownBy(() -> schema.validateSource("1", source, 20), "%s", value)
+                .isInstanceOf(ApiException.class)
+                .hasMessageContaining(expectedReason);
+    }
+
+    @Test
+    void refusesInvalidVectors() {
+        Map.of(
+                        "[1]",
+                        "[dimension] is 2",
+                        "[1, 2, 3]",
+                        "has 3 elements",
+                        "[1, 1e39]",
+                        "finite",
+                        "[1, 'NaN']",
+                        "finite",
+                        "[[1, 2], [3, 4]]",
+                        "finite",
+                        "[0, 0]",
+                        "zero vector",
+                        "[1e30, 0]",
+                        "norm",
+                        "{'c': 1}",
+                        "array of 2",
+                        "[1, 2]}, {'b': [3, 4]",
+                        "one value")
+                .forEach((value, reason) -> assertRefused(VECTOR, value, reason));
+    }
+
+    @Test
+    void refusesInvalidRankFeatures() {
+        Map.of("0", "positive", "-1", "positive", "1e39", "finite", "[1, 2]", "one value")
+                .forEach((value, reason) -> assertRefused("'rank_feature'", value, reason));
+    }
+
+    @Test
+    void refusesNewTypesUntilTheClusterVersionRises() {
+        Topology topology = new Topology(
+                "eu", List.of(new NodeSpec("eu-1", "eu", List.of(Role.values()), "127.0.0.1", 1, 2, 3, Map.of())));
+        Catalog catalog = Catalog.create(1, History.EMPTY, topology, List.of(), Settings.DEFAULTS);
+        for (String type : List.of(VECTOR, "'rank_feature'", "'scaled_float', 'scaling_factor': 10")) {
+            Layout layout = parseLayout(type);
+            FieldTypeVersions.checkLayout(layout, catalog);
+            assertThatThrownBy(() ->
+                            FieldTypeVersions.checkLayout(layout, catalog.withClusterVersion(ClusterVersion.V0_3)))
+                    .hasMessageContaining("cluster version");
+        }
+    }
+}
