@@ -65,6 +65,10 @@ public final class RankingComparison {
     }
 
     private void compareSearch(ObjectNode search) {
+        // Without hits, OpenSearch compares min_score with the score before its boost.
+        if (search.findValue("min_score") != null && search.get("size").asInt() == 0) {
+            search.put("size", 1);
+        }
         String requestLine = "POST /" + indexName + "/_search";
         RestResponse expected = ServerPair.sendRequest(servers.oracle(), requestLine, search);
         RestResponse actual = ServerPair.sendRequest(servers.tidemark(), requestLine, search);

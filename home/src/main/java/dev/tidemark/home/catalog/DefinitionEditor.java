@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.WrittenPaths;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.mapping.DefinitionUpdate;
+import dev.tidemark.mapping.FieldTypeVersions;
 import dev.tidemark.protocol.home.UpdateDefinitionRequest;
 import java.util.Collection;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,6 +23,7 @@ public record DefinitionEditor(CatalogEditor editor, Settings settings) {
                         IndexDefinitions.parseBody(request.mappingAdditions()),
                         settings)
                 .applyTo(index);
+        FieldTypeVersions.checkLayout(updated.getTargetGeneration().layout(), editor.catalog());
         Catalog next = updated.equals(index)
                 ? editor.catalog()
                 : editor.catalog()

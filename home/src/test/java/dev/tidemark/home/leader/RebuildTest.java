@@ -500,7 +500,8 @@ class RebuildTest {
     @ValueSource(booleans = {false, true})
     void requiresAConfirmationForARollbackThatExposesHiddenFields(boolean singleRegion) {
         Generation previous = getIndex().getTargetGeneration();
-        beginRebuild("{'keep_previous':'1h','mappings':{'_source':{'excludes':['seller_email']}}}"); List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+        beginRebuild("{'keep_previous':'1h','mappings':{'_source':{'excludes':['seller_email']}}}");
+        List.of("us", "eu", "us", "eu").forEach(this::reportReady);
         reportGeneration("eu", previous, (shard, _) -> createCurrentReplica(shard));
 
         assertFailure(
@@ -523,7 +524,8 @@ class RebuildTest {
                  'settings':{'analysis':{'normalizer':{'masked':{'char_filter':['mask']}},
                    'char_filter':{'mask':{'type':'pattern_replace','pattern':'PATTERN'}}}}}""";
         for (String pattern : List.of(" ", "^[^@]+")) {
-            beginRebuild(definition.replace("PATTERN", pattern)); List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+            beginRebuild(definition.replace("PATTERN", pattern));
+            List.of("us", "eu", "us", "eu").forEach(this::reportReady);
         }
 
         assertFailure(new RollBackRebuildRequest(INDEX_NAME), 400);
@@ -540,10 +542,10 @@ class RebuildTest {
                 "{'mappings':{'dynamic':'strict','_source':{'excludes':['phone']},'properties':{'phone':{'type':'keyword'}}}}");
         WriteOperation write = Writes.createIndexWrite("a", "{'phone':'1'}");
 
-reportReady("us");
-reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 0, null));
-reportReady("us");
-assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 3, "eu", 2));
+        reportReady("us");
+        reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 0, null));
+        reportReady("us");
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 3, "eu", 2));
         assertThat(home.write(write).getFirst().getHttpStatus()).isEqualTo(400);
         reportReady("eu");
         assertThat(home.write(write).getFirst().getHttpStatus()).isEqualTo(201);

@@ -147,7 +147,7 @@ final class NodeSearch {
                                 order,
                                 fetchBudget::addWorkingBytes,
                                 search.rescores(),
-                                parser)
+                                parsed.parser())
                         .findHits(query, postFilter, capacity)
                 : hits.listCandidates();
         List<byte[]> keys = new ArrayList<>(candidates.size());
