@@ -709,3 +709,10 @@ These await a second reader.
 | `SequencerTest.validatesAgainAfterCatalogChange` | It took the first catalog after the creation for the deletion. A catalog of written paths now precedes that, so it looks for the catalog that lacks the index. The assertion is the same. |
 | The simulation | One seed in four also adds fields about once a second, and every read checks its layout. The catalogs of written paths change the schedule of every seed. |
 | The audit | It also runs consumers of the change feed, and changes synonyms every 3 s. No earlier request is rarer. |
+
+## Merges by search cost, and compressed sources
+
+| test | change |
+| --- | --- |
+| `ShardMergePolicyTest` | A result may take a quarter of the memory instead of an eighth, so two memory sizes are halved. The limits in bytes and the assertions are the same. |
+| `CompressedSourceFormatTest` | It runs below cluster version 0.4, the only case in which that format is still written. `SourceFormatTest` covers the new one. |

@@ -127,7 +127,7 @@ This list is frozen: a later, weaker document does not remove a promise. Numbers
 | SE-14 | It gets 404 after expiry, cutover, rollback or a restart of all replicas of a shard, and 503 while they are all down. | `docs/search.md#point-in-time` |
 | SE-15 | A scroll reads one watermark and one `now`; an earlier `_scroll_id` returns its page again. | `docs/search.md#point-in-time` |
 | SE-16 | `_delete_by_query` deletes the matches at the watermark, except documents changed since. | `docs/api.md#endpoints` |
-| SE-17 | `codec: best_compression` makes segments of 100,000 documents or more about a third smaller. | `docs/search.md#index-settings` |
+| SE-17 | A segment with 64 MB of sources or more compresses them, to about 37% for listings. | `docs/search.md#index-settings` |
 
 ## CL: clients, aliases, migration and load
 | id | promise | source |

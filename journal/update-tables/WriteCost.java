@@ -94,7 +94,7 @@ public final class WriteCost {
 
     public static void main(String[] arguments) throws Exception {
         WriteCost benchmark = new WriteCost(Integer.parseInt(arguments[2]));
-        ObjectNode body = ListingIndex.createRebuildBody(1, null, "home");
+        ObjectNode body = new ListingIndex("listings").createRebuildBody(1, null, "home");
         body.remove("source");
         body.withObject("/mappings/properties/description").remove("analyzer");
         body.withObject("/mappings/properties/views").put("type", "integer");

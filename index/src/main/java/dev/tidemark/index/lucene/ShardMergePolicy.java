@@ -44,6 +44,9 @@ final class ShardMergePolicy extends FilterMergePolicy {
     private static final double MERGE_FIXED_NANOS = 50e6;
     private static final double MERGE_NANOS_PER_BYTE = 15;
 
+    /** A document takes part in few merges that double their largest input, so they start sooner, as after a load. */
+    private static final double DOUBLING_MERGE_COST_SHARE = 0.1;
+
     /** A search's cost per segment is this times the cube root of its documents: 4 µs for 8,000, and 20 µs for a million. */
     private static final double SEARCH_SEGMENT_NANOS = 200;
 
@@ -112,8 +115,8 @@ final class ShardMergePolicy extends FilterMergePolicy {
         double maxDeletedPercent = spaceBytes < segmentLimitBytes
                 ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent())
                 : deletedPercent;
-        // A segment of up to twice the limit still fits the disk when it is rewritten alone.
-        List<Candidate> candidates = listCandidates(segments, 2 * spaceBytes, context);
+        // A segment somewhat above the limit still fits the disk when it is rewritten alone.
+        List<Candidate> candidates = listCandidates(segments, spaceBytes + diskBudget.getMaxMergeBytes(), context);
         boolean upgrading = context.getMergingSegments().stream().anyMatch(needsUpgrade);
         MergeSpecification specification = new MergeSpecification();
         while (!candidates.isEmpty()) {
@@ -187,7 +190,12 @@ final class ShardMergePolicy extends FilterMergePolicy {
             double meanDeletedCount = (input.segment().info.maxDoc() - input.liveCount()) / 2.0;
             searchNanos += input.searchCount() * (segmentNanos + meanDeletedCount * SEARCH_NANOS_PER_DELETED_DOCUMENT);
         }
-        return searchNanos > mergeCostFactor * (MERGE_FIXED_NANOS + MERGE_NANOS_PER_BYTE * sumLiveBytes(inputs));
+        long resultBytes = sumLiveBytes(inputs);
+        double mergeNanos = MERGE_NANOS_PER_BYTE * resultBytes;
+        if (resultBytes >= inputs.getFirst().liveBytes() * LIMITED_GROWTH_FACTOR) {
+            mergeNanos *= DOUBLING_MERGE_COST_SHARE;
+        }
+        return searchNanos > mergeCostFactor * (MERGE_FIXED_NANOS + mergeNanos);
     }
 
     private static long sumLiveBytes(List<Candidate> candidates) {

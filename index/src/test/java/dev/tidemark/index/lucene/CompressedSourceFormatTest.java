@@ -128,6 +128,24 @@ class CompressedSourceFormatTest {
     }
 
     @Test
+    void mergeUnderTheNewClusterVersionKeepsEverySource() throws IOException {
+        IndexWriterConfig config = new IndexWriterConfig()
+                .setCodec(new MergeCodec(() -> true, null))
+                .setIndexSort(REVERSE_ORDER);
+        try (Directory directory = new FileNamingDirectory(path)) {
+            Path oldFile = writeIndex(directory, 1);
+            try (IndexWriter writer = new IndexWriter(directory, config)) {
+                writer.updateDocument(
+                        StoredDocuments.createIdTerm("id0"),
+                        StoredDocuments.createUnindexedDocument(new Put(0, 1, "id0", 1, sources.getFirst())));
+                writer.forceMerge(1);
+            }
+            assertThat(oldFile).doesNotExist();
+            assertSources(directory);
+        }
+    }
+
+    @Test
     void reportsAFlippedBitWithoutBlockChecksums() throws IOException {
         try (Directory directory = new FileNamingDirectory(path)) {
             Path file = writeIndex(directory, 1);

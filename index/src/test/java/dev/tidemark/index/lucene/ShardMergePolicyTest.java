@@ -75,10 +75,12 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
     void moreSearchesMergeLargerSegments() throws IOException {
         deletedPercent = 0;
         bytesPerDocument = 1000;
+        memoryBytes = 32L << 30;
         searchCount = 10_000;
         assertThat(listMergedCounts(800_000, 20_000, 10_000)).isEmpty();
         searchCount = 200_000;
         assertThat(listMergedCounts(800_000, 20_000, 10_000)).containsExactly(30_000);
+        assertThat(listMergedCounts(800_000, 700_000, 600_000)).containsExactly(2_100_000);
         searchCount = 2_000_000;
         assertThat(listMergedCounts(800_000, 20_000, 10_000)).containsExactly(830_000);
         assertThat(listMergedCounts(830_000)).isEmpty();
