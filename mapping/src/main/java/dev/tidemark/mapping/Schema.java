@@ -14,10 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
@@ -35,25 +32,8 @@ public final class Schema {
 
     public static final String STRICT_ERROR_TYPE = "strict_dynamic_mapping_exception";
 
-    /** Indexing version 1 had no limits. These only keep a document that it saved from exhausting the heap. */
-    private static final int VERSION_1_MAX_TOKEN_COUNT = 8 * TokenCounter.MAX_TOKEN_COUNT;
-
-    private static final int VERSION_1_MAX_CHARACTER_COUNT = 16 << 20;
-
-    /** More work than a write gets within its default timeout. It ends a rebuild that would never finish. */
-    private static final long MAX_SAVED_STEP_COUNT = 100 * AnalysisBudget.MAX_STEP_COUNT;
-
-    /** Only backtracking takes a short document that far, and a rebuild under such a pattern should fail within seconds. */
-    private static final long SAVED_STEPS_PER_BYTE = 250_000;
-
-    /** Flow control absorbs an error of this factor in the cost, so that parsing a source again is not worthwhile. */
-    private static final double MAX_IGNORED_WEIGHT = 2;
-
     /** The longest name or pattern by which a search may refer to fields that are not in the mapping. */
     private static final int MAX_SEARCHED_NAME_LENGTH = 4096;
-
-    /** An analyzer with a lower bound is cheap for any text, so that counting its steps is not worthwhile. */
-    private static final double MAX_UNCOUNTED_STEPS_PER_BYTE = 128;
 
     private static final SchemaCache CACHE = new SchemaCache();
 
@@ -69,10 +49,7 @@ public final class Schema {
     private final List<SortKey> sortKeys;
     private final AttributeFields attributeFields;
     private final boolean compressesSources;
-    private final double maxTokensPerByte;
-    private final double maxStepsPerByte;
-    private final double maxIndexingWeight;
-    private final boolean hasExpensiveAnalyzer;
+    private final DocumentLimits limits;
     private final Analyzer analyzer;
     private final Consumer<String> nameCheck;
 
@@ -102,14 +79,9 @@ public final class Schema {
                 objects.add(object);
             }
         }
-        maxTokensPerByte = computeMaxCost(FieldMapping::getMaxTokensPerByte);
-        DynamicTemplates templates = root.copyingTemplates();
-        maxStepsPerByte = computeMaxCost(FieldMapping::getMaxStepsPerByte)
-                + (templates == null ? 0 : templates.countSteps(DefinitionLimits.MAX_PATH_LENGTH) / 2.0);
-        maxIndexingWeight = computeMaxCost(Schema::getIndexingWeight);
-        hasExpensiveAnalyzer = fields.stream().anyMatch(Schema::isAnalyzerExpensive);
         compressesSources = settings.path("codec").asString("").matches("(?i)best_compression|zlib|zstd|zstd_no_dict");
         sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
+        limits = new DocumentLimits(this, root, indexingVersion);
         attributeFields = new AttributeFields(this);
     }
 
@@ -126,26 +98,13 @@ public final class Schema {
         sortKeys = original.sortKeys;
         attributeFields = original.attributeFields;
         compressesSources = original.compressesSources;
-        maxTokensPerByte = original.maxTokensPerByte;
-        maxStepsPerByte = original.maxStepsPerByte;
-        maxIndexingWeight = original.maxIndexingWeight;
-        hasExpensiveAnalyzer = original.hasExpensiveAnalyzer;
+        limits = original.limits;
         analyzer = original.analyzer;
     }
 
     /** Returns a view of this schema that passes each field name and pattern of a search to {@code newNameCheck}, which may throw. */
     public Schema withNameCheck(Consumer<String> newNameCheck) {
         return new Schema(this, newNameCheck);
-    }
-
-    /** Returns the highest sum of {@code cost} over the fields that receive one value. */
-    private double computeMaxCost(ToDoubleFunction<FieldMapping> cost) {
-        List<List<FieldMapping>> groups = new ArrayList<>(listTemplateTargets());
-        fields.forEach(field -> groups.add(
-                Stream.concat(Stream.of(field), field.copyTargets.stream()).toList()));
-        return groups.stream()
-                .mapToDouble(group -> group.stream().mapToDouble(cost).sum())
-                .reduce(0, Math::max);
     }
 
     /** Returns the {@code copy_to} targets of each dynamic template that has any. */
@@ -169,11 +128,11 @@ public final class Schema {
 
     /** Checks that {@code source} is one UTF-8 JSON object that fits the mapping, and is within the limits of a new document. */
     public void validateSource(String id, byte[] source, int maxDepth) {
-        checkLimits(id, source);
+        limits.checkLimits(id, source);
         checkMembers(id, source, maxDepth, true, _ -> {});
     }
 
-    /** Checks that {@code source} fits the mapping. It, or a document that contains it, must have passed {@link #checkLimits}. */
+    /** Checks that {@code source} fits the mapping. It, or a document that contains it, must have passed {@link DocumentLimits#checkLimits}. */
     public void checkMembers(
             String id, byte[] source, int maxDepth, boolean enforcesStrict, Consumer<String> onUnmappedPath) {
         AnalysisBudget.callUnlimited(0, () -> {
@@ -189,156 +148,27 @@ public final class Schema {
         });
     }
 
-    /** Checks the tokens and steps of a new document. A source that is too short to reach either limit is not parsed. */
-    public void checkLimits(String id, byte[] source) {
-        checkCounts(id, source, TokenCounter.MAX_TOKEN_COUNT, AnalysisBudget.MAX_STEP_COUNT, 0, error -> error);
-    }
-
-    /** Checks the limits up to which a saved document can be updated or rebuilt. They exceed those of a new document. */
-    public void checkSavedLimits(String id, byte[] source) {
-        checkSavedCounts(id, source, computeMaxSavedSteps(source), error -> error);
-    }
-
-    private static long computeMaxSavedSteps(byte[] source) {
-        return Math.min(MAX_SAVED_STEP_COUNT, 2 * AnalysisBudget.MAX_STEP_COUNT + SAVED_STEPS_PER_BYTE * source.length);
-    }
-
-    private void checkSavedCounts(
-            String id, byte[] source, long maxStepCount, Function<ApiException, RuntimeException> stepErrorMapper) {
-        int maxTokenCount = indexingVersion == 1 ? VERSION_1_MAX_TOKEN_COUNT : TokenCounter.MAX_TOKEN_COUNT;
-        checkCounts(id, source, maxTokenCount, maxStepCount, getExemptCharacterCount(), stepErrorMapper);
-    }
-
-    private void checkCounts(
-            String id,
-            byte[] source,
-            int maxTokenCount,
-            long maxStepCount,
-            int exemptCharacterCount,
-            Function<ApiException, RuntimeException> stepErrorMapper) {
-        if (mayExceedLimits(source, maxTokenCount, maxStepCount)) {
-            AnalysisBudget.callWithin(
-                    maxStepCount,
-                    () -> stepErrorMapper.apply(AnalysisBudget.createLimitError("document [" + id + "]", maxStepCount)),
-                    exemptCharacterCount,
-                    () -> countFields(id, source, new TokenCounter(id, analyzer, maxTokenCount)));
-        }
-    }
-
-    private boolean mayExceedLimits(byte[] source, int maxTokenCount, long maxStepCount) {
-        return source.length * maxTokensPerByte > maxTokenCount
-                || (maxStepCount < Long.MAX_VALUE && source.length * maxStepsPerByte > maxStepCount);
-    }
-
-    /**
-     * Charges the current {@link AnalysisBudget} for those texts of {@code source} that may be expensive, unless {@link
-     * #checkLimits} analyzes them. {@code source} is valid.
-     */
-    public void chargeUncheckedAnalysis(String id, byte[] source) {
-        if (!hasExpensiveAnalyzer
-                || mayExceedLimits(source, TokenCounter.MAX_TOKEN_COUNT, AnalysisBudget.MAX_STEP_COUNT)) {
-            return;
-        }
-        TokenCounter counter = new TokenCounter(id, analyzer, Integer.MAX_VALUE);
-        callUnlimited(() -> countFields(id, source, field -> {
-            if (isAnalyzerExpensive(mappingsByPath.get(field.name()))) {
-                counter.accept(field);
-            }
-        }));
-    }
-
-    private static boolean isAnalyzerExpensive(@Nullable Mapping mapping) {
-        return mapping instanceof TextMapping text && text.getMaxStepsPerByte() > MAX_UNCOUNTED_STEPS_PER_BYTE;
-    }
-
-    /** Returns the fields that a replica omits from a document of indexing version 1, whose terms could exhaust its heap. */
-    private Set<String> findOversizedFields(String id, byte[] source, long maxStepCount) {
-        try {
-            checkSavedCounts(id, source, maxStepCount, error -> new StepLimitException(error.getReason()));
-            return Set.of();
-        } catch (ApiException e) {
-            if (indexingVersion > 1) {
-                throw e;
-            }
-            OversizedFieldCounter counter = new OversizedFieldCounter(
-                    () -> new TokenCounter(id, analyzer, VERSION_1_MAX_TOKEN_COUNT / fields.size()));
-            countFields(id, source, counter);
-            return counter.getOversizedNames();
-        }
-    }
-
-    /**
-     * Returns whether an earlier release may have indexed {@code put} differently, under indexing version 1. Release 0.1.0 omitted no
-     * field. Release 0.2.0 applied the limits of a new document, which matters only if the replica {@code hasUnindexedDocuments}.
-     */
-    public boolean requiresReindexing(Put put, boolean hasUnindexedDocuments) {
-        try {
-            if (hasUnindexedDocuments) {
-                checkCounts(put.id(), put.source(), TokenCounter.MAX_TOKEN_COUNT, Long.MAX_VALUE, 0, error -> error);
-                checkMembers(put.id(), put.source(), Integer.MAX_VALUE, true, _ -> {});
-            } else {
-                checkSavedCounts(put.id(), put.source(), Long.MAX_VALUE, error -> error);
-            }
-            return false;
-        } catch (ApiException | StackOverflowError | IllegalStateException _) {
-            // A stack overflow leaves the thread's token stream open, so that its next use throws.
-            return true;
-        }
-    }
-
-    private int getExemptCharacterCount() {
-        return indexingVersion == 1 ? VERSION_1_MAX_CHARACTER_COUNT : 0;
-    }
-
-    private FieldCounter countFields(String id, byte[] source, FieldCounter counter) {
-        SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, counter, SourceParser.IGNORE_STRICT);
-        return counter;
-    }
-
-    /** Calls {@code task}, which analyzes the result of {@link #createDocument}, without the limits on other texts. */
-    public <T, X extends Throwable> T callUnlimited(ScopedValue.CallableOp<T, X> task) throws X {
-        return AnalysisBudget.callUnlimited(getExemptCharacterCount(), task);
-    }
-
-    /** Returns about how many bytes of plain text are as much work to index as {@code source}, which is valid. */
-    public int computeWeightedBytes(String id, byte[] source) {
-        if (maxIndexingWeight <= MAX_IGNORED_WEIGHT) {
-            return source.length;
-        }
-        DoubleAdder textBytes = new DoubleAdder();
-        callUnlimited(() -> countFields(id, source, field -> {
-            if (mappingsByPath.get(field.name()) instanceof TextMapping text) {
-                textBytes.add(text.getIndexingWeight() * field.stringValue().length());
-            }
-        }));
-        return Math.max(source.length, textBytes.intValue());
-    }
-
-    private static double getIndexingWeight(FieldMapping field) {
-        return field instanceof TextMapping text ? text.getIndexingWeight() : 0;
-    }
-
     /** Returns the Lucene document of {@code put}, whose source has passed validation under some schema. */
     public List<IndexableField> createDocument(Put put) {
-        checkSavedLimits(put.id(), put.source());
+        limits.checkSavedLimits(put.id(), put.source());
         return createDocument(put, false, SourceParser.ENFORCE_STRICT);
     }
 
     /**
      * As {@link #createDocument(Put)}, but omits a field that {@code dynamic: strict} forbids or that is oversized, and reports it.
      *
-     * @param limitsSteps whether to throw a {@link StepLimitException} beyond the steps of {@link #checkSavedLimits}
+     * @param limitsSteps whether to throw a {@link StepLimitException} beyond the steps of {@link DocumentLimits#checkSavedLimits}
      */
     public List<IndexableField> createDocument(Put put, boolean limitsSteps, Consumer<ApiException> onOmittedField) {
-        return callUnlimited(() -> {
+        return limits.callUnlimited(() -> {
             List<IndexableField> document = StoredDocuments.createUnindexedDocument(put);
-            Set<String> omittedNames = findOversizedFields(
-                    put.id(), put.source(), limitsSteps ? computeMaxSavedSteps(put.source()) : Long.MAX_VALUE);
+            Set<String> omittedNames = limits.findOversizedFields(
+                    put.id(),
+                    put.source(),
+                    limitsSteps ? DocumentLimits.computeMaxSavedSteps(put.source()) : Long.MAX_VALUE);
             Consumer<IndexableField> collector = document::add;
             if (!omittedNames.isEmpty()) {
-                onOmittedField.accept(ApiException.illegalArgument("its fields " + omittedNames
-                        + " are omitted, because it has more than " + VERSION_1_MAX_TOKEN_COUNT + " tokens or "
-                        + VERSION_1_MAX_CHARACTER_COUNT + " filtered characters"));
+                onOmittedField.accept(DocumentLimits.createOmissionError(omittedNames));
                 collector = createCollector(document, omittedNames);
             }
             SourceParser.parseSource(root, put.id(), put.source(), Integer.MAX_VALUE, collector, onOmittedField);
@@ -371,11 +201,11 @@ public final class Schema {
             Runnable deadlineCheck,
             Consumer<ApiException> onStrictViolation) {
         try {
-            return callUnlimited(() -> {
+            return limits.callUnlimited(() -> {
                 List<IndexableField> values = new ArrayList<>();
                 // Under a later version, every document of a searchable generation is within the limits.
                 Set<String> omittedNames =
-                        indexingVersion == 1 ? findOversizedFields(id, source, Long.MAX_VALUE) : Set.of();
+                        indexingVersion == 1 ? limits.findOversizedFields(id, source, Long.MAX_VALUE) : Set.of();
                 int[] valueCount = {0};
                 FieldCounter collector = field -> {
                     if (++valueCount[0] % VALUES_PER_DEADLINE_CHECK == 0) {
@@ -409,6 +239,10 @@ public final class Schema {
     /** Returns {@link Layout#computeDefinitionDigest}. A cache that is keyed by the text of a query needs it, because analyzers change within a generation. */
     public String getDefinitionDigest() {
         return definitionDigest;
+    }
+
+    public DocumentLimits getLimits() {
+        return limits;
     }
 
     public Analyzers getAnalyzers() {

@@ -154,19 +154,19 @@ final class IndexRules {
     /** A saved document that exceeds the limits of a new one stays updatable, so that a listing can be marked as sold. */
     private static void checkLimits(Schema schema, String id, byte[] source, @Nullable Update update) {
         try {
-            schema.checkLimits(id, source);
+            schema.getLimits().checkLimits(id, source);
         } catch (ApiException e) {
             if (update == null || isWithinLimits(schema, id, update.baseSource().bytes)) {
                 throw e;
             }
-            schema.checkLimits(id, update.patch().bytes);
-            schema.checkSavedLimits(id, source);
+            schema.getLimits().checkLimits(id, update.patch().bytes);
+            schema.getLimits().checkSavedLimits(id, source);
         }
     }
 
     private static boolean isWithinLimits(Schema schema, String id, byte[] source) {
         try {
-            schema.checkLimits(id, source);
+            schema.getLimits().checkLimits(id, source);
             return true;
         } catch (ApiException _) {
             return false;
@@ -196,9 +196,10 @@ final class IndexRules {
                             rule.schema()
                                     .checkMembers(
                                             id, changedMembers, maxNestingDepth, rule.enforcesStrict(), pathCollector);
-                            rule.schema().chargeUncheckedAnalysis(id, source);
+                            rule.schema().getLimits().chargeUncheckedAnalysis(id, source);
                         }));
-                        weightedBytes = Math.max(weightedBytes, rule.schema().computeWeightedBytes(id, source));
+                        weightedBytes = Math.max(
+                                weightedBytes, rule.schema().getLimits().computeWeightedBytes(id, source));
                     }
                     return IndexingCost.computeCost(weightedBytes, stepCount, newPaths);
                 });

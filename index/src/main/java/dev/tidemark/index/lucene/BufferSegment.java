@@ -105,7 +105,7 @@ final class BufferSegment extends MutableSegment {
     /** Returns the first reason for which a field is omitted. */
     private Optional<ApiException> indexDocument(DocumentRecord.Put put, boolean limitsSteps) throws IOException {
         AtomicReference<ApiException> firstViolation = new AtomicReference<>();
-        return schema.callUnlimited(() -> {
+        return schema.getLimits().callUnlimited(() -> {
             addFields(schema.createDocument(
                     put, limitsSteps, violation -> firstViolation.compareAndSet(null, violation)));
             return Optional.ofNullable(firstViolation.get());

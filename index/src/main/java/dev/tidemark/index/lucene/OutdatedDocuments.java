@@ -43,7 +43,7 @@ final class OutdatedDocuments {
                     CpuScheduler.yieldCpu();
                     if (liveDocs == null || liveDocs.get(docId)) {
                         DocumentRecord.Put put = documents.readPut(docId, 0);
-                        if (schema.requiresReindexing(put, state.unindexedDocumentError() != null)) {
+                        if (schema.getLimits().requiresReindexing(put, state.unindexedDocumentError() != null)) {
                             ids.add(put.id());
                         }
                     }

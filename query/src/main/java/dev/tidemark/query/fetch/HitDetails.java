@@ -133,7 +133,8 @@ public final class HitDetails {
                 }
             }
             FragmentBuilder fieldBuilder = builder;
-            schema.callUnlimited(() -> fieldBuilder.buildFragments(values, budget))
+            schema.getLimits()
+                    .callUnlimited(() -> fieldBuilder.buildFragments(values, budget))
                     .forEach(fragment ->
                             highlight.withArrayProperty(field.getName()).add(fragment));
         });
