@@ -6,6 +6,7 @@ import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The change feed with its command, and changes of a definition without a rebuild, on real processes. The audit covers faults and several regions. */
+/** The change feed with its command, changes of a definition without a rebuild, and the tools for slow searches, on real processes. The audit covers faults and several regions. */
 class ChangeFeedIT {
     private static TestCluster cluster;
 
@@ -186,6 +187,44 @@ class ChangeFeedIT {
         assertThat(execute("POST /sofas/_search", "{'query':{'term':{'color':'red'}}}")
                         .at("/hits/hits"))
                 .hasSize(1);
+    }
+
+    @Test
+    void listsCancelsAndLogsSearches() throws IOException {
+        cluster.createIndex(
+                "lamps", "{\"settings\":{\"number_of_shards\":2,\"search.slowlog.threshold.query.info\":\"1h\"}}");
+        execute("PUT /lamps/_doc/1?refresh=true", "{}");
+        CompletableFuture<RestResponse> search = cluster.getTarget(TestCluster.HOME)
+                .send(RestRequest.create(
+                        "POST",
+                        "/lamps/_search?freshness_timeout=25s&min_watermark=" + Long.MAX_VALUE,
+                        "{\"size\":7}"));
+        JsonNode task = TestCluster.waitFor("the task")
+                .until(
+                        () -> execute("GET /_tasks?detailed&actions=*search&group_by=none", "")
+                                .at("/tasks/0"),
+                        JsonNode::isObject);
+        assertThat(task.required("description").asString()).contains("indices[lamps]", "{\"size\":7}");
+        String cancellation =
+                "POST /_tasks/" + task.required("node").asString() + ":" + task.required("id") + "/_cancel";
+        execute(cancellation, "");
+        assertThat(search.join().describe()).contains("400: task_cancelled_exception");
+        assertThat(sendRequest(cancellation, "").status()).isEqualTo(404);
+
+        execute("PUT /lamps/_settings", "{'index.search.slowlog.threshold.query.warn':'0ms'}");
+        assertThat(execute("GET /lamps/_settings", "").findValue("query").propertyNames())
+                .containsExactly("info", "warn");
+        cluster.listGatewayTargets(TestCluster.HOME)
+                .getFirst()
+                .execute(RestRequest.create("POST", "/lamps/_search", "{\n\"size\":8}"));
+        TestCluster.waitFor("the slow log")
+                .until(() -> Files.readAllLines(cluster.getProcesses().getLogFile("us-east-2")).stream()
+                        .anyMatch(line -> line.matches(".*WARN.*slowlog.*lamps.*size.*8.*")));
+
+        JsonNode stats = execute("GET /lamps/_stats", "").at("/indices/lamps");
+        assertThat(stats.at("/primaries/docs/count").asInt()).isEqualTo(1);
+        assertThat(execute("GET /_cat/shards/lamps?format=json", "").findValuesAsString("prirep"))
+                .containsExactly("p", "r", "p", "r");
     }
 
     private static void checkExpired(String requestLine) throws IOException {

@@ -24,6 +24,7 @@ import dev.tidemark.index.verify.ReplicaVerifyService;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.index.view.SnapshotView;
+import dev.tidemark.protocol.shard.ShardStatsRequest;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -102,6 +103,12 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         .reportDiskUsage(() -> diskUsage));
         pollDiskUsage(context, diskExecutor);
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
+        ShardStatsService statsService = new ShardStatsService(replicas, storage);
+        context.endpoint()
+                .onRequest(
+                        ShardStatsRequest.class,
+                        diskExecutor,
+                        (_, request) -> CompletableFuture.completedFuture(statsService.measureShards(request)));
         searchService = ShardSearchService.start(context, this, scheduler);
         searchService.getPathService().openProfileFile(new FileDisk(directory));
         storage.addDerivedIndex(searchService.getPathService().getManager());

@@ -22,12 +22,13 @@ public final class Layouts {
     private static final int MAX_SETTING_DEPTH = 5;
 
     /** OpenSearch's settings that cannot change an answer. They are accepted, and not stored. */
-    private static final Pattern IGNORED_SETTINGS = Pattern.compile(
-            "refresh_interval|number_of_routing_shards|priority|knn|knn\\.algo_param\\.ef_search"
+    private static final Pattern IGNORED_SETTINGS =
+            Pattern.compile("refresh_interval|number_of_routing_shards|priority|knn|knn\\.algo_param\\.ef_search"
                     + "|analysis\\.filter\\.[^.]+\\.updateable"
                     + "|max_(ngram_diff|shingle_diff|result_window)|mapping\\.\\w+\\.limit|write\\.wait_for_active_shards"
                     + "|(translog|merge|store|unassigned|soft_deletes|search\\.idle)\\..+|(queries|requests)\\.cache\\.enabled?"
-                    + "|(search|indexing)\\.slowlog\\..+|uuid|creation_date|provided_name|version\\.created|replication\\.type");
+                    + "|indexing\\.slowlog\\..+|search\\.slowlog\\.(?!threshold\\.query\\.(warn|info)$).+"
+                    + "|uuid|creation_date|provided_name|version\\.created|replication\\.type");
 
     private Layouts() {}
 
@@ -58,6 +59,7 @@ public final class Layouts {
         int replicaCount = readReplicaCount(reader, clusterSettings);
         boolean allowRecreate = DeletedIdPolicy.readPolicy(reader).explicitRecreate();
         DeletedRetention.readRetention(reader);
+        SlowLogThresholds.readThresholds(reader.findNode(SlowLogThresholds.ROOT_KEY));
         reader.getChoice(
                 "codec", "default", "lz4", "lucene_default", "best_compression", "zlib", "zstd", "zstd_no_dict");
         reader.findNode("sort");
@@ -95,6 +97,7 @@ public final class Layouts {
         }
         DeletedIdPolicy.readPolicy(reader);
         DeletedRetention.readRetention(reader);
+        SlowLogThresholds.readThresholds(reader.findNode(SlowLogThresholds.ROOT_KEY));
         reader.listProperties("analysis");
         if (root.isEmpty() || !reader.listUnreadKeys().isEmpty()) {
             throw ApiException.illegalArgument(
@@ -165,6 +168,11 @@ public final class Layouts {
         if (isLiftedBlock || IGNORED_SETTINGS.matcher(name).matches()) {
             return;
         }
+        if (name.startsWith("search.")
+                ? !name.startsWith("search.slowlog.")
+                : name.equals("search") && !value.isNull()) {
+            throw ApiException.illegalArgument("unknown setting [index." + name + "]");
+        }
         String[] path = name.split("\\.", MAX_SETTING_DEPTH);
         ObjectNode parent = root;
         for (int i = 0; i < path.length; i++) {
@@ -195,6 +203,11 @@ public final class Layouts {
                 settings.remove(key);
             } else if (change.getValue().isObject() && (prefix + key).matches("analysis(\\.[^.]*)?")) {
                 mergeSettings(settings.withObjectProperty(key), change.getValue(), prefix + key + ".");
+            } else if (change.getValue().isObject() && (prefix + key + ".").startsWith("search.")) {
+                mergeSettings(settings.withObjectProperty(key), change.getValue(), prefix + key + ".");
+                if (settings.path(key).isEmpty()) {
+                    settings.remove(key);
+                }
             } else if (change.getValue() instanceof ObjectNode parameters) {
                 replaceCompoundSetting(settings, key, parameters);
             } else {

@@ -1,8 +1,8 @@
 package dev.tidemark.gateway.admin;
 
-import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.Wildcards;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.gateway.http.RestRequest;
@@ -16,16 +16,12 @@ import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.ShardHealth;
 import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.protocol.access.Access;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,9 +29,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class CatRoutes {
     private static final List<String> COLUMNS =
             List.of("health", "status", "index", "uuid", "pri", "rep", "docs.count");
-    private static final Set<String> PARAMETERS = Route.addParameters(
-            Route.addParameters(HomeCalls.TIMEOUT_PARAMETERS, "format", "h", "v", "bytes", "expand_wildcards", "local"),
-            ReadProtocol.FRESHNESS_PARAMETERS.toArray(String[]::new));
+    private static final Set<String> PARAMETERS =
+            Route.addParameters(CatTable.PARAMETERS, ReadProtocol.FRESHNESS_PARAMETERS.toArray(String[]::new));
 
     private final RegionReader reader;
     private final ReadProtocol protocol;
@@ -54,12 +49,7 @@ public final class CatRoutes {
     }
 
     private CompletableFuture<RestResponse> listIndexes(RestRequest request) {
-        List<String> columns = request.getParameter("h", text -> List.of(text.split(",", -1)), COLUMNS);
-        String format = request.getParameters().getOrDefault("format", "text");
-        if (!COLUMNS.containsAll(columns) || !List.of("text", "json").contains(format)) {
-            throw ApiException.illegalArgument("expected a [format] of text or json, and columns [h] among " + COLUMNS);
-        }
-        boolean header = request.getBoolean("v", false);
+        CatTable format = CatTable.parseFormat(request, COLUMNS);
         String pattern = Objects.requireNonNullElse(request.findPathVariable("{pattern}"), "*");
         return reader.read(protocol.parseDemand(request), _ -> CompletableFuture.completedFuture(true))
                 .thenCompose(result -> {
@@ -68,23 +58,26 @@ public final class CatRoutes {
                         return CompletableFuture.completedFuture(
                                 ReadProtocol.addHeaders(RestResponse.ofError(failure.error()), point, 0));
                     }
-                    List<IndexMetadata> indexes = pattern.contains("*")
-                            ? point.catalog().indexes().stream()
-                                    .filter(index -> Wildcards.matchesWildcard(pattern, index.name()))
-                                    .sorted(Comparator.comparing(IndexMetadata::name))
-                                    .toList()
-                            : List.of(point.catalog().getIndex(pattern));
+                    List<IndexMetadata> indexes = selectIndexes(point.catalog(), pattern);
                     // The indexes are counted one after the other, so that many do not fill the search queues.
                     CompletableFuture<ArrayNode> table =
                             CompletableFuture.completedFuture(Json.MAPPER.createArrayNode());
                     for (IndexMetadata index : indexes) {
-                        table = table.thenCompose(rows ->
-                                describeIndex(index, point.region()).thenApply(row -> rows.add(row.retain(columns))));
+                        table = table.thenCompose(
+                                rows -> describeIndex(index, point.region()).thenApply(rows::add));
                     }
-                    return table.thenApply(rows -> format.equals("json")
-                            ? RestResponse.ofJson(200, rows)
-                            : formatTable(rows, columns, header));
+                    return table.thenApply(format::formatRows);
                 });
+    }
+
+    /** Returns the matches of {@code pattern} by name. Without a wildcard, throws status 404 if there is none. */
+    static List<IndexMetadata> selectIndexes(Catalog catalog, String pattern) {
+        return pattern.contains("*")
+                ? catalog.indexes().stream()
+                        .filter(index -> Wildcards.matchesWildcard(pattern, index.name()))
+                        .sorted(Comparator.comparing(IndexMetadata::name))
+                        .toList()
+                : List.of(catalog.getIndex(pattern));
     }
 
     private CompletableFuture<ObjectNode> describeIndex(IndexMetadata index, String region) {
@@ -114,21 +107,5 @@ public final class CatRoutes {
                                                 .get("count")
                                                 .asString())
                                 : row);
-    }
-
-    private static RestResponse formatTable(ArrayNode rows, List<String> columns, boolean header) {
-        List<List<String>> lines = new ArrayList<>(header ? List.of(columns) : List.of());
-        rows.forEach(row -> lines.add(
-                columns.stream().map(column -> row.get(column).asString("")).toList()));
-        String lineFormat = IntStream.range(0, columns.size())
-                .mapToObj(column -> "%-"
-                        + lines.stream()
-                                .mapToInt(line -> line.get(column).length())
-                                .reduce(1, Math::max) + "s")
-                .collect(Collectors.joining(" "));
-        String text = lines.stream()
-                .map(line -> lineFormat.formatted(line.toArray()).stripTrailing() + "\n")
-                .collect(Collectors.joining());
-        return new RestResponse(200, "text/plain; charset=UTF-8", text.getBytes(StandardCharsets.UTF_8), List.of());
     }
 }

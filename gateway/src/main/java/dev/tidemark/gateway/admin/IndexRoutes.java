@@ -5,7 +5,6 @@ import static dev.tidemark.gateway.region.ReadProtocol.FRESHNESS_PARAMETERS;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Settings;
@@ -17,7 +16,6 @@ import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.RegionWaiter;
-import dev.tidemark.mapping.DeletedRetention;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.access.Access;
@@ -25,8 +23,6 @@ import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.RefreshRequest;
-import dev.tidemark.protocol.home.UpdateDefinitionRequest;
-import dev.tidemark.protocol.home.UpdateIndexSettingsRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -94,7 +90,11 @@ public final class IndexRoutes {
                         Access.READ,
                         (_, region, indexes) -> describeTargetMappings(region, indexes)),
                 createDescribeRoute("GET /_all", "aliases", "mappings", "settings"),
-                createRoute("PUT /{index}/_settings", Access.ADMIN, Set.of(), this::updateSettings)
+                createRoute(
+                                "PUT /{index}/_settings",
+                                Access.ADMIN,
+                                Set.of(),
+                                new SettingsUpdate(home, this, settings)::updateSettings)
                         .withBody(),
                 createRoute(
                                 "PUT|POST /{index}/_mapping",
@@ -165,36 +165,6 @@ public final class IndexRoutes {
                                 .put("acknowledged", true)
                                 .put("shards_acknowledged", visible)
                                 .put("index", indexName)));
-    }
-
-    private CompletableFuture<RestResponse> updateSettings(RestRequest request) {
-        var change = new UpdateIndexSettingsRequest(
-                request.getIndexName(), Layouts.parseSettingChanges(request.parseBodyObject(), settings));
-        if (Json.MAPPER.readTree(change.changesJson()).has("analysis")) {
-            return updateAnalysis(request, change);
-        }
-        CompletableFuture<CatalogResponse> response = DeletedRetention.isSetIn(change.changesJson())
-                ? home.callOnceAfterCheck(
-                        request, change, catalog -> DeletedRetention.checkSupported(change.changesJson(), catalog))
-                : home.callOnce(request, change);
-        return response.thenApply(_ -> RestResponse.ofAcknowledgement());
-    }
-
-    private CompletableFuture<RestResponse> updateAnalysis(RestRequest request, UpdateIndexSettingsRequest change) {
-        Duration timeout = home.getTimeout(request);
-        return home.callOnceAfterCheck(
-                        request,
-                        new UpdateDefinitionRequest(change.indexName(), change.changesJson(), new byte[0]),
-                        catalog -> {
-                            if (!catalog.supports(ClusterVersion.V0_4)) {
-                                throw ApiException.illegalArgument(
-                                        "until the cluster has version " + ClusterVersion.V0_4.getLabel()
-                                                + ", [index.analysis] changes only by a rebuild: POST /{index}/_rebuild");
-                            }
-                        })
-                .thenCompose(updated -> awaitCatalog(request, updated, timeout))
-                .thenApply(served ->
-                        RestResponse.ofJson(200, Json.MAPPER.createObjectNode().put("acknowledged", served)));
     }
 
     private CompletableFuture<RestResponse> deleteIndex(RestRequest request) {

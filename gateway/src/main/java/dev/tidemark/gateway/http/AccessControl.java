@@ -96,6 +96,15 @@ final class AccessControl {
                 && !HttpUtil.isTransferEncodingChunked(request);
     }
 
+    /** Returns the name of the request's key, or an empty string without a valid one. */
+    String findKeyName(HttpRequest request) {
+        ApiKeys currentKeys = keys;
+        ApiKeys.Entry entry = currentKeys == null
+                ? null
+                : currentKeys.findEntry(extractKey(request.headers().get(HttpHeaderNames.AUTHORIZATION, "")));
+        return entry == null ? "" : entry.name();
+    }
+
     static void checkRole(Access role, Route route) {
         if (role.compareTo(route.access()) < 0) {
             throw new ApiException(

@@ -73,6 +73,10 @@ public final class RestRequest {
         return position < 0 ? null : target.segments().get(position);
     }
 
+    public Route getRoute() {
+        return route;
+    }
+
     public String getPathVariable(String variable) {
         return target.segments().get(route.segments().indexOf(variable));
     }
@@ -98,6 +102,10 @@ public final class RestRequest {
     /** Returns the current role of the request's key, or throws status 401 or 403 if it no longer allows the request. */
     public Access authorizeRequest() {
         return accessControl.authorizeRequest(head, route);
+    }
+
+    public String findKeyName() {
+        return accessControl.findKeyName(head);
     }
 
     /** Parses every occurrence of a parameter and of a header. {@code parser} throws {@link IllegalArgumentException}. */

@@ -7,6 +7,7 @@ import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.gateway.search.ReadResponse;
+import dev.tidemark.gateway.tasks.SearchTasks;
 import dev.tidemark.protocol.access.Access;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,8 +44,10 @@ public final class ReadRoutes {
 
     private final ReadOperations operations;
     private final ReadProtocol protocol;
+    private final SearchTasks tasks;
 
-    public ReadRoutes(ReadOperations operations, ReadProtocol protocol) {
+    public ReadRoutes(ReadOperations operations, ReadProtocol protocol, SearchTasks tasks) {
+        this.tasks = tasks;
         this.operations = operations;
         this.protocol = protocol;
     }
@@ -169,9 +172,8 @@ public final class ReadRoutes {
         return parameters;
     }
 
-    private static CompletableFuture<RestResponse> formatResponse(
-            RestRequest request, CompletableFuture<ReadResponse> read) {
-        return request.cancelOnDisconnect(read).thenApply(response -> {
+    private CompletableFuture<RestResponse> formatResponse(RestRequest request, CompletableFuture<ReadResponse> read) {
+        return tasks.trackRead(request, request.cancelOnDisconnect(read)).thenApply(response -> {
             Optional.ofNullable(response.remainingTime()).ifPresent(request::setFilterTimeout);
             return ReadProtocol.addHeaders(
                     RestResponse.ofJson(response.status(), response.body()), response.point(), response.generation());

@@ -15,12 +15,13 @@ public record ReadResponse(
         byte[] body,
         ReadPoint point,
         long generation,
+        @Nullable String indexName,
         @Nullable Duration remainingTime) {
     public ReadResponse(int status, byte[] body, ReadPoint point, long generation) {
-        this(status, body, point, generation, null);
+        this(status, body, point, generation, null, null);
     }
 
     ReadResponse withRemainingTime(@Nullable Duration time) {
-        return new ReadResponse(status, body, point, generation, time);
+        return new ReadResponse(status, body, point, generation, indexName, time);
     }
 }

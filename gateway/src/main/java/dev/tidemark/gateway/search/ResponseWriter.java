@@ -30,7 +30,7 @@ public interface ResponseWriter {
                         writeReplication(point, generation, output.getGenerator());
                     },
                     memoryReserver);
-            return new ReadResponse(status, body, point, generation);
+            return new ReadResponse(status, body, point, generation, indexName, null);
         }
     }
 

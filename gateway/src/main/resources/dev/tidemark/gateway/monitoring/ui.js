@@ -14,6 +14,7 @@
  */
 
 const POLL_INTERVAL_MS = 1_000;
+const SLOW_SEARCH_POLL_INTERVAL_MS = 5_000;
 const REQUEST_TIMEOUT_MS = 10_000;
 const HISTORY_MS = 600_000;
 const PROMISED_LAG_MS = 3_000;
@@ -382,4 +383,20 @@ getElement('search').addEventListener('submit', async (event) => {
   }
 });
 
+/** Ends at a 403, because only the role admin may see other clients' searches. @returns {Promise<void>} */
+async function pollSlowSearches() {
+  try {
+    /** @type {{searches: {took_millis: number, index: string, key: string, source: string}[]}} */
+    const { searches } = await fetchJson('_slow_searches');
+    getElement('slow-section').hidden = searches.length === 0;
+    updateChildren('slow-searches', searches.map(({ took_millis: tookMs, index, key, source, ...others }) =>
+      createHitRow({ _id: formatDuration(tookMs), _source: { index, key, source, ...others } })));
+  } catch (error) {
+    getElement('slow-section').hidden = true;
+    if (error instanceof Error && error.cause === 403) return;
+  }
+  setTimeout(pollSlowSearches, SLOW_SEARCH_POLL_INTERVAL_MS);
+}
+
 pollCluster(0);
+pollSlowSearches();

@@ -16,6 +16,7 @@ import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.ReadRoutes;
 import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.gateway.tasks.SearchTasks;
 import dev.tidemark.gateway.write.WriteRoutes;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.protocol.access.ApiKeys;
@@ -94,8 +95,11 @@ final class SearchServer implements HomeClient, AutoCloseable {
         sockets = client.context().getSocketFactory();
         Executor workers = ForkJoinPool.commonPool();
         RegionWaiter waiter = new RegionWaiter(fixture, fixture.context.loop());
-        List<Route> routes =
-                new ArrayList<>(new ReadRoutes(fixture.operations, new ReadProtocol(Settings.DEFAULTS)).listRoutes());
+        List<Route> routes = new ArrayList<>(new ReadRoutes(
+                        fixture.operations,
+                        new ReadProtocol(Settings.DEFAULTS),
+                        new SearchTasks(fixture.context, Runnable::run))
+                .listRoutes());
         routes.addAll(new WriteRoutes(fixture.context, this, fixture.operations, waiter, workers).listRoutes());
         server = new HttpServer(
                 "gateway",

@@ -20,6 +20,7 @@ import dev.tidemark.mapping.DeletedRetention;
 import dev.tidemark.mapping.FieldTypeVersions;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.SlowLogThresholds;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CreateIndexRequest;
@@ -88,7 +89,9 @@ final class CatalogService {
                 FieldTypeVersions.checkLayout(layout, editor.catalog());
                 checkDeletedSize(editor.catalog());
                 return checkSize(AliasEditor.applyActions(
-                        DefinitionEditor.trackWrittenPaths(editor.createIndex(name, layout), name),
+                        DefinitionEditor.trackWrittenPaths(
+                                editor.createIndex(name, SlowLogThresholds.removeUnsupported(layout, editor.catalog())),
+                                name),
                         editor.seqNo(),
                         aliases));
             };
@@ -116,7 +119,8 @@ final class CatalogService {
                 }
                 FieldTypeVersions.checkLayout(layout, editor.catalog());
                 DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
-                Catalog begun = editor.beginRebuild(name, layout, options, regionReachable);
+                Catalog begun = editor.beginRebuild(
+                        name, SlowLogThresholds.removeUnsupported(layout, editor.catalog()), options, regionReachable);
                 return checkSize(DefinitionEditor.addWrittenPaths(begun, name, unreportedPaths));
             };
         });

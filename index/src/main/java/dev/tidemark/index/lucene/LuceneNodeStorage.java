@@ -126,7 +126,11 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     @Override
     public String describeShard(ShardId shard) {
-        return path.resolve(shard.toString()).toString();
+        return getShardPath(shard).toString();
+    }
+
+    public Path getShardPath(ShardId shard) {
+        return path.resolve(shard.toString());
     }
 
     @Override

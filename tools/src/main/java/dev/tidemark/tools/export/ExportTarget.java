@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ExportTarget {
     /** The settings that change without a rebuild. */
     private static final List<String> DYNAMIC_SETTINGS =
-            List.of("allow_recreate", "skip_writes_to_deleted", "number_of_replicas", "deleted_retention");
+            List.of("search", "allow_recreate", "skip_writes_to_deleted", "number_of_replicas", "deleted_retention");
 
     /** A change of leader also fails a condition, because the new leader does not know which indexes were written last. */
     private static final int MAX_REPLACEMENT_ATTEMPTS = 3;

@@ -1,0 +1,212 @@
+package dev.tidemark.gateway.admin;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.shard.ShardStatsRequest;
+import dev.tidemark.protocol.shard.ShardStatsRequest.ShardStats;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.apache.lucene.util.RamUsageEstimator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The endpoints {@code _stats} and {@code _cat/shards}: the sizes of the replicas that serve this region. */
+public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor workers) {
+    private static final List<String> COLUMNS =
+            List.of("index", "shard", "prirep", "state", "docs", "store", "ip", "node");
+    private static final List<String> METRICS = List.of("docs", "store");
+    private static final List<String> BYTE_UNITS = List.of("b", "kb", "mb", "gb", "tb", "pb");
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+    /** All replicas are equal. The first of a shard that has {@code stats} counts as its primary. */
+    private record Replica(
+            IndexMetadata index,
+            ShardId shard,
+            String node,
+            boolean primary,
+            @Nullable ShardStats stats) {}
+
+    public List<Route> listRoutes() {
+        List<Route> routes = new ArrayList<>();
+        for (String path : List.of("/_stats", "/_stats/{metric}")) {
+            for (String prefix : List.of("", "/_all", "/{pattern}")) {
+                routes.add(Route.of("GET " + prefix + path, Access.READ, Set.of(), this::describeStats));
+            }
+        }
+        for (String path : List.of("/_cat/shards", "/_cat/shards/{pattern}")) {
+            routes.add(Route.of("GET " + path, Access.READ, CatTable.PARAMETERS, this::listShards));
+        }
+        return routes;
+    }
+
+    private CompletableFuture<RestResponse> describeStats(RestRequest request) {
+        String metric = Objects.requireNonNullElse(request.findPathVariable("{metric}"), "_all");
+        List<String> metrics = metric.equals("_all") ? METRICS : List.of(metric.split(",", -1));
+        if (!METRICS.containsAll(metrics)) {
+            throw ApiException.illegalArgument("expected metrics among " + METRICS + ", got [" + metric + "]");
+        }
+        return fetchReplicas(request).thenApply(replicas -> {
+            ObjectNode body = Json.MAPPER.createObjectNode();
+            body.putObject("_shards")
+                    .put("total", replicas.size())
+                    .put("successful", sumStats(replicas, _ -> 1))
+                    .put("failed", 0);
+            addSums(body.putObject("_all"), replicas, metrics);
+            ObjectNode indices = body.putObject("indices");
+            replicas.stream()
+                    .collect(
+                            Collectors.groupingBy(replica -> replica.index().name(), TreeMap::new, Collectors.toList()))
+                    .forEach((name, group) -> addSums(
+                            indices.putObject(name)
+                                    .put("uuid", group.getFirst().index().getUuid()),
+                            group,
+                            metrics));
+            return RestResponse.ofJson(200, body);
+        });
+    }
+
+    private static void addSums(ObjectNode parent, List<Replica> replicas, List<String> metrics) {
+        parent.set(
+                "primaries",
+                renderSums(replicas.stream().filter(Replica::primary).toList()).retain(metrics));
+        parent.set("total", renderSums(replicas).retain(metrics));
+    }
+
+    private static ObjectNode renderSums(List<Replica> replicas) {
+        ObjectNode sums = Json.MAPPER.createObjectNode();
+        sums.putObject("docs")
+                .put("count", sumStats(replicas, ShardStats::documentCount))
+                .put("deleted", sumStats(replicas, ShardStats::deletedCount));
+        sums.putObject("store")
+                .put("size_in_bytes", sumStats(replicas, ShardStats::diskBytes))
+                .put("reserved_in_bytes", 0);
+
+        return sums;
+    }
+
+    private static long sumStats(List<Replica> replicas, ToLongFunction<ShardStats> value) {
+        return replicas.stream()
+                .map(Replica::stats)
+                .filter(Objects::nonNull)
+                .mapToLong(value)
+                .sum();
+    }
+
+    private CompletableFuture<RestResponse> listShards(RestRequest request) {
+        CatTable format = CatTable.parseFormat(request, COLUMNS);
+        String unit = request.getParameters().get("bytes");
+        if (unit != null && !BYTE_UNITS.contains(unit)) {
+            throw ApiException.illegalArgument("[bytes] must be one of " + BYTE_UNITS + ", got [" + unit + "]");
+        }
+        return fetchReplicas(request).thenApply(replicas -> {
+            ArrayNode rows = Json.MAPPER.createArrayNode();
+            for (Replica replica : replicas) {
+                ShardStats stats = replica.stats();
+                String missingState = context.endpoint().isResponsive(replica.node()) ? "INITIALIZING" : "UNASSIGNED";
+                rows.addObject()
+                        .put("index", replica.index().name())
+                        .put("shard", Integer.toString(replica.shard().shardNumber()))
+                        .put("prirep", replica.primary() ? "p" : "r")
+                        .put("state", stats == null ? missingState : "STARTED")
+                        .put("docs", stats == null ? null : Long.toString(stats.documentCount()))
+                        .put("store", stats == null ? null : formatBytes(stats.diskBytes(), unit))
+                        .put(
+                                "ip",
+                                context.getTopology()
+                                        .findNode(replica.node())
+                                        .map(NodeSpec::host)
+                                        .orElse(null))
+                        .put("node", replica.node());
+            }
+            return format.formatRows(rows);
+        });
+    }
+
+    private static String formatBytes(long byteCount, @Nullable String unit) {
+        return unit == null
+                ? RamUsageEstimator.humanReadableUnits(byteCount)
+                        .replace(" bytes", "b")
+                        .replace(" ", "")
+                        .toLowerCase(Locale.ROOT)
+                : Long.toString(byteCount >> (10 * BYTE_UNITS.indexOf(unit)));
+    }
+
+    private CompletableFuture<List<Replica>> fetchReplicas(RestRequest request) {
+        String pattern = Objects.requireNonNullElse(request.findPathVariable("{pattern}"), "*");
+        return waiter.fetchReadPoint()
+                .thenComposeAsync(
+                        point -> {
+                            List<Replica> placed = new ArrayList<>();
+                            for (IndexMetadata index : CatRoutes.selectIndexes(point.catalog(), pattern)) {
+                                Generation generation = index.getActiveGeneration(point.region());
+                                for (ShardId shard : index.listShards(generation)) {
+                                    generation
+                                            .listReplicaNodes(point.region(), shard.shardNumber())
+                                            .forEach(node -> placed.add(new Replica(index, shard, node, false, null)));
+                                }
+                            }
+                            return measureReplicas(placed);
+                        },
+                        workers);
+    }
+
+    /** The replicas of a node that does not answer remain without stats. */
+    private CompletableFuture<List<Replica>> measureReplicas(List<Replica> placed) {
+        Map<String, Map<ShardId, ShardStats>> statsByNode = new ConcurrentHashMap<>();
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        placed.stream()
+                .collect(Collectors.groupingBy(Replica::node, Collectors.mapping(Replica::shard, Collectors.toList())))
+                .forEach((node, shards) -> calls.add(context.endpoint()
+                        .call(new Address(node, Role.INDEX), Lane.BULK, new ShardStatsRequest(shards), CALL_TIMEOUT)
+                        .thenAccept(list -> statsByNode.put(
+                                node,
+                                list.replicas().stream()
+                                        .collect(Collectors.toMap(ShardStats::shard, Function.identity()))))));
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .handleAsync(
+                        (_, _) -> {
+                            Set<ShardId> measuredShards = new HashSet<>();
+                            List<Replica> replicas = new ArrayList<>();
+                            for (Replica replica : placed) {
+                                ShardStats stats = statsByNode
+                                        .getOrDefault(replica.node(), Map.of())
+                                        .get(replica.shard());
+                                replicas.add(new Replica(
+                                        replica.index(),
+                                        replica.shard(),
+                                        replica.node(),
+                                        stats != null && measuredShards.add(replica.shard()),
+                                        stats));
+                            }
+                            return replicas;
+                        },
+                        workers);
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tidemark.gateway.tasks;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.gateway.search.ReadResponse;
+import dev.tidemark.mapping.SlowLogThresholds;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Records the durations of a gateway's searches: in metrics, in the slow log, and in a list of the slowest. Thread-safe. */
+final class SlowSearches {
+    static final int MAX_SLOWEST_COUNT = 20;
+    static final Comparator<SearchInfo> SLOWEST_FIRST =
+            Comparator.comparingLong(SearchInfo::durationNanos).reversed();
+
+    private static final Logger SLOW_LOG = LoggerFactory.getLogger("index.search.slowlog.query");
+    private static final String TIMER_NAME = "tidemark.search.requests";
+    private static final int MAX_QUEUED_LINE_COUNT = 256;
+    private static final Duration MIN_SLOWEST_DURATION = Duration.ofMillis(100);
+    private static final Duration SLOWEST_RETENTION = Duration.ofMinutes(15);
+
+    private record IndexState(String name, SlowLogThresholds thresholds, Map<String, Timer> timersByKeyName) {}
+
+    private record CatalogState(long seqNo, Map<String, IndexState> indexesByNameOrAlias) {}
+
+    private final RoleContext context;
+    private final Executor logExecutor;
+    private final Semaphore linePermits = new Semaphore(MAX_QUEUED_LINE_COUNT);
+    private final Counter droppedLineCounter;
+    private volatile CatalogState state = new CatalogState(-1, Map.of());
+
+    /** Guarded by this. */
+    private final List<SearchInfo> slowest = new ArrayList<>();
+
+    SlowSearches(RoleContext context, Executor logExecutor) {
+        this.context = context;
+        this.logExecutor = logExecutor;
+        droppedLineCounter = context.metrics().counter("tidemark.search.slowlog.dropped");
+    }
+
+    /** Calls {@code describer} with the name of the index, only for a slow search. */
+    void recordSearch(
+            ReadResponse response, String keyName, long durationNanos, Function<String, SearchInfo> describer) {
+        IndexState index =
+                response.indexName() == null ? null : findIndex(response.point().catalog(), response.indexName());
+        if (index == null) {
+            return;
+        }
+        index.timersByKeyName()
+                .computeIfAbsent(
+                        keyName, _ -> context.metrics().timer(TIMER_NAME, "index", index.name(), "key", keyName))
+                .record(durationNanos, TimeUnit.NANOSECONDS);
+        if (durationNanos
+                >= Math.min(index.thresholds().warnNanos(), index.thresholds().infoNanos())) {
+            logSearch(
+                    durationNanos >= index.thresholds().warnNanos() ? Level.WARN : Level.INFO,
+                    describer.apply(index.name()),
+                    response.status());
+        }
+        if (durationNanos >= MIN_SLOWEST_DURATION.toNanos()) {
+            addSlowest(describer.apply(index.name()));
+        }
+    }
+
+    private @Nullable IndexState findIndex(Catalog catalog, String name) {
+        CatalogState current = state;
+        if (current.seqNo() != catalog.seqNo()) {
+            current = new CatalogState(catalog.seqNo(), new ConcurrentHashMap<>());
+            state = current;
+            context.metrics()
+                    .find(TIMER_NAME)
+                    .tag("index", indexName -> catalog.findIndex(indexName).isEmpty())
+                    .meters()
+                    .forEach(context.metrics()::remove);
+        }
+        return current.indexesByNameOrAlias()
+                .computeIfAbsent(
+                        name,
+                        _ -> catalog.findIndex(name)
+                                .map(index -> new IndexState(
+                                        index.name(),
+                                        SlowLogThresholds.readThresholds(index.getActiveGeneration(
+                                                        context.node().region())
+                                                .layout()),
+                                        new ConcurrentHashMap<>()))
+                                .orElse(null));
+    }
+
+    /** Searches end on the transport's threads, which must not wait for the log. JSON keeps the client's text on one line. */
+    private void logSearch(Level level, SearchInfo search, int status) {
+        if (!linePermits.tryAcquire()) {
+            droppedLineCounter.increment();
+            return;
+        }
+        logExecutor.execute(() -> {
+            linePermits.release();
+            SLOW_LOG.atLevel(level).log("slowlog {}", search.renderEntry().put("status", status));
+        });
+    }
+
+    private synchronized void addSlowest(SearchInfo search) {
+        removeExpired();
+        slowest.add(search);
+        slowest.sort(SLOWEST_FIRST);
+        if (slowest.size() > MAX_SLOWEST_COUNT) {
+            slowest.removeLast();
+        }
+    }
+
+    synchronized List<SearchInfo> listSlowest() {
+        removeExpired();
+        return List.copyOf(slowest);
+    }
+
+    private void removeExpired() {
+        long minStartMillis = System.currentTimeMillis() - SLOWEST_RETENTION.toMillis();
+        slowest.removeIf(search -> search.startMillis() < minStartMillis);
+    }
+}
