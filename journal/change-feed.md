@@ -26,3 +26,12 @@ A relay runs one disk read for consumers at a time. A `ChangeBatch` is six flat 
 - **Today's `_source` filter is not enough.** An operator can remove a secret from every document, and then expose the field. The feed would return the old values. So each batch
   also carries the filter of its own catalog.
 - **Waiting** is one poll of the read point per gateway every 10 ms, and only while a consumer waits. A push from the relays would save 5 ms on average, for state per gateway.
+
+## Measurements
+
+[The manual](../docs/changes.md#capacity) has the alternating runs. Twenty consumers take 600,000 changes/s, about 45 MB/s, for 0.23 of a core: 0.4 µs per change, where copying its 75 bytes
+four times would take about 0.03. The rest was not profiled. The effect on lag is below the spread between runs. The median search got 1.5 ms slower, probably because the consumers' polls make
+the otherwise quiet gateway batch its read-point exchanges.
+
+Three earlier runs without a baseline had a delay p99.9 of 36, 44 and 88 ms, and a lag p99.9 of 109, 106 and 195 ms. The host withheld CPU time in the last.
+One Python client replayed 200,000 small changes in 1.4 s, or 2.8 s with sources, from a cluster on five cores.

@@ -16,7 +16,7 @@ with which it had opened, so answers would have depended on when each had restar
 
 Validation already resolves every key, so it reports the unmapped ones. Each extension costs a whole catalog record, and `WrittenPaths` allows 65 per index.
 The first version wrote one per document: a bulk of 500 documents with one new key each took 4.8 s instead of 0.3 s, beside an index with 20,000 synonym rules.
-One record now covers a slice of the sequencer.
+One record now covers a slice of the sequencer. The bulk then took 237 ms instead of 70, but without that index, so the two gains are not separated.
 
 The list covers every document ever written, not only the live ones. That lets a replica replay any old record under its newest layout.
 
