@@ -299,7 +299,7 @@ final class LuceneShardStorage implements ShardStorage {
             while (buffer.hasRemaining()) {
                 channel.write(buffer, offset + buffer.position());
             }
-            if ((offset + bytes.length) % HugePageOutputStream.SYNC_INTERVAL_BYTES < bytes.length) {
+            if ((offset + bytes.length) % FileNamingDirectory.SYNC_INTERVAL_BYTES < bytes.length) {
                 channel.force(false);
             }
         } catch (IOException e) {

@@ -30,6 +30,9 @@ final class PostingListWriter {
     private int[] blockPositions = new int[BLOCK_SIZE];
     private int blockPositionCount;
 
+    /** In a long text field it soon passes the last document, and the remaining lists skip {@code documentsWithTerms}. */
+    private int firstDocIdWithoutTerms;
+
     // The current list.
     private final MemorySegment docIds;
     private final MemorySegment impacts;
@@ -66,6 +69,9 @@ final class PostingListWriter {
         }
         if (docFreq == 0) {
             return null;
+        }
+        while (firstDocIdWithoutTerms < norms.length && documentsWithTerms.get(firstDocIdWithoutTerms)) {
+            firstDocIdWithoutTerms++;
         }
         int normBits = BitWriter.countRequiredBits(maxNorm - minNorm);
         long listOffset = listOutput.alignToByte();
@@ -112,13 +118,15 @@ final class PostingListWriter {
     }
 
     private void appendBlock(int count) throws IOException {
+        for (int i = 0; i < count && firstDocIdWithoutTerms < norms.length; i++) {
+            documentsWithTerms.set(blockDocIds[i]);
+        }
         int blockMaxFrequency = 0;
         int blockMinNorm = Integer.MAX_VALUE;
         for (int i = 0; i < count; i++) {
             int docId = blockDocIds[i];
             int frequency = blockFrequencies[i];
             int norm = Byte.toUnsignedInt(norms[docId]);
-            documentsWithTerms.set(docId);
             docIds.setAtIndex(JAVA_INT, (long) docFreq + i, docId);
             impacts.setAtIndex(JAVA_INT, (long) docFreq + i, MappedPostings.encodeImpact(frequency, norm));
             totalTermFreq += frequency;
