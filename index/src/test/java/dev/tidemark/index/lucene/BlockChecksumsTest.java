@@ -154,6 +154,8 @@ class BlockChecksumsTest {
         try (Directory files = new FileNamingDirectory(path);
                 IndexInput input = files.openInput("blocks", IOContext.DEFAULT)) {
             PageLoader loader = new PageLoader(input, 12, 100);
+            // Discards the probes of other tests.
+            PageLoader.observeDiskReads(OptionalLong.of(Long.MAX_VALUE));
             for (int i = 0; i <= 20; i++) {
                 PageLoader.observeDiskReads(OptionalLong.of(4096L * i));
             }
@@ -167,6 +169,15 @@ class BlockChecksumsTest {
             for (int block = 0; block < 90; block++) {
                 assertThat(loader.loadBlocks(block, block + 1, 128)).isEqualTo(block < 16);
             }
+            // The file is cached, so every probe hits. Two samples without reads make each read a probe.
+            PageLoader.observeDiskReads(OptionalLong.of(2 << 20));
+            PageLoader.observeDiskReads(OptionalLong.of(3 << 20));
+            for (int i = 0; i < 20_000; i++) {
+                loader.loadBlocks(0, 1, 128);
+            }
+            assertThat(loader.loadBlocks(50, 51, 512)).isFalse();
+            PageLoader.observeDiskReads(OptionalLong.of(11 << 20));
+            assertThat(loader.loadBlocks(50, 51, 512)).isTrue();
         }
     }
 
