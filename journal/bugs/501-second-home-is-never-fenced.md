@@ -11,7 +11,7 @@ Without the cut, the nodes learned the topology from the other region's relays f
 - A recovery with neither a witness nor an active majority first gets the topology from a majority of one other region's voting relays (`RelayTopologyPoll`). The rule of 500 then applies to that topology, even if it no longer has the node.
   An empty relay counts only if all three answer. The first start after a restore, and `--force-recovery`, ask nobody.
 - Before each old node becomes a spare, a majority of the voting relays of every region but the old home has stored the current log nodes.
-- A working leader sends each spare a `SpareFence`. A member of a second group stores it, leaves Raft, and keeps its data.
+- A working leader sends each spare a `SpareFence`. A member of a second group stores it, leaves Raft, and keeps its data for [an export](../restore-in-another-region.md).
 
 **Wrong guesses.** That the election cannot be prevented, because to these nodes it is a power loss during a cut. The first fix therefore only fenced, and lost the writes before the contact. A second reader noted that the nodes can wait in both cases.
 And that only the first old node must wait for the regions: five old nodes are a majority of the eight in that topology (`FIRST_STEP_WAITS`).

@@ -158,7 +158,7 @@ This list is frozen: a later, weaker document does not remove a promise. Numbers
 | OP-05 | `export` writes every document changed or deleted after the backup, and `load` applies the file. | `docs/backup.md#export-the-writes-after-a-backup` |
 | OP-06 | A re-seed needs no restart and switches all indexes of a region in one step; 409 without a mismatch; an unreachable region switches on reconnection. | `docs/backup.md#re-seed` |
 | OP-07 | Through a restore and re-seed no response mixes histories, and neither watermark (+10^12) nor generation (+100) decreases. | `docs/backup.md#what-becomes-of-the-promises` |
-| OP-08 | The procedures for moving home, a lost majority of disks, dead relays and `--force-recovery` work as written. | `docs/backup.md#restore-in-another-region`, `docs/log-nodes.md#overrides`, `docs/membership.md` |
+| OP-08 | The procedures for moving home, a lost majority of disks, dead relays and `--force-recovery` work as written. | `docs/log-layouts.md#restore-a-lost-home`, `docs/log-nodes.md#overrides`, `docs/membership.md` |
 | OP-09 | `verify` compares every replica with home under writes, names up to 1,000 missing, stale or resurrected documents, and exits with 1 unless all are consistent or repaired. | `docs/verify.md` |
 | OP-10 | `--repair` restores an inconsistent replica from a peer or home and verifies it again; a verification sends only checksums over the WAN. | `docs/verify.md#repair` |
 | OP-11 | Nodes, running or dead, regions and replica counts change while the cluster serves, with no restart of other nodes. | `docs/membership.md` |

@@ -1,4 +1,4 @@
-"""BR-05, OP-07, OP-08: after docs/backup.md#restore-in-another-region, `_seq_no` and the watermark fall from 1.8e15 to 1e12.
+"""BR-05, OP-07, OP-08: after a restore with --replace-topology, `_seq_no` and the watermark fall from 1.8e15 to 1e12.
 
 After the backup, the log nodes restart while a region is cut off, so `_seq_no` continues at the wall clock. The new cluster
 continues 10^12 above the backup, and answers 412 to the `min_watermark` of a write that it has loaded.

@@ -40,12 +40,8 @@ final class DataDirectory implements AutoCloseable {
             throw new IllegalArgumentException("data directory " + path + " is not a directory");
         }
         FileDisk disk = new FileDisk(path);
-        FileChannel lockFile =
-                FileChannel.open(path.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        DataDirectory directory = lockDirectory(path);
         try {
-            if (lockFile.tryLock() == null) {
-                throw new IllegalStateException("data directory " + path + " is in use by another process");
-            }
             StateFile<Owner> ownerFile = new StateFile<>(disk, "node.owner", FORMAT_VERSION, Owner.class);
             Optional<Owner> recordedOwner = readOwner(ownerFile);
             if (recordedOwner.isPresent() && !recordedOwner.get().equals(owner)) {
@@ -55,6 +51,21 @@ final class DataDirectory implements AutoCloseable {
             // The current version makes an older build refuse the directory, whose new components it would ignore.
             if (recordedOwner.isEmpty() || !ownerFile.hasCurrentVersion()) {
                 ownerFile.writeValue(owner);
+            }
+            return directory;
+        } catch (RuntimeException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
+    /** Refuses a directory that is in use, whichever node owns it. */
+    static DataDirectory lockDirectory(Path path) throws IOException {
+        FileChannel lockFile =
+                FileChannel.open(path.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lockFile.tryLock() == null) {
+                throw new IllegalStateException("data directory " + path + " is in use by another process");
             }
             return new DataDirectory(lockFile);
         } catch (IOException | RuntimeException e) {

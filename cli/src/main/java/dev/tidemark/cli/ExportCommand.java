@@ -1,16 +1,24 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.home.backup.Backup;
+import dev.tidemark.home.backup.LogNodeContents;
 import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.export.IndexExport;
+import dev.tidemark.tools.export.LogNodeExport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -18,22 +26,33 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(
-        name = "export",
-        description = "Writes the changes of an index that a region holds and a backup lacks to a file for load.")
+@Command(name = "export", description = "Writes the changes of an index that home has lost to a file for load.")
 final class ExportCommand implements Callable<Integer> {
+    /** Exactly one of the options is set. */
+    static final class Source {
+        @Option(
+                names = "--backup",
+                paramLabel = "DIR",
+                description = "Exports from the gateway's region what this backup lacks.")
+        @Nullable
+        Path backupDirectory;
+
+        @Option(
+                names = "--data-dir",
+                paramLabel = "DIR",
+                description = "Exports from this stopped log node what home lacks.")
+        @Nullable
+        Path dataDirectory;
+    }
+
     @Spec
     CommandSpec spec;
 
     @Mixin
     UrlOption gateway;
 
-    @Option(
-            names = "--backup",
-            required = true,
-            paramLabel = "DIR",
-            description = "The backup from which home is restored.")
-    Path backupDirectory;
+    @ArgGroup(multiplicity = "1")
+    Source source;
 
     @Option(names = "--index", required = true, paramLabel = "NAME", description = "The index to export.")
     String indexName;
@@ -55,20 +74,41 @@ final class ExportCommand implements Callable<Integer> {
         if (Files.exists(outputFile)) {
             throw new IOException(outputFile + " already exists");
         }
-        Backup backup = Backup.openBackup(backupDirectory);
         PrintWriter messages = spec.commandLine().getOut();
-        Path partialFile = outputFile.resolveSibling(outputFile.getFileName() + ".partial");
-        String summary;
         try (RestClient client = gateway.createClient()) {
-            IndexExport export = new IndexExport(gateway.openTarget(client), backup, indexName, messages::println);
-            try (Writer output = Files.newBufferedWriter(partialFile)) {
-                summary = export.writeRows(output, allowsMissingDeletes);
+            RestTarget target = gateway.openTarget(client);
+            if (source.dataDirectory != null) {
+                exportLogNode(target, source.dataDirectory, messages);
+            } else {
+                Backup backup = Backup.openBackup(Objects.requireNonNull(source.backupDirectory));
+                IndexExport export = new IndexExport(target, backup, indexName, messages::println);
+                writeFile(outputFile, output -> export.writeRows(output, allowsMissingDeletes), messages);
             }
         }
-        IOUtils.fsync(partialFile, false);
-        Files.move(partialFile, outputFile);
-        FileDisk.syncDirectory(outputFile.toAbsolutePath().resolveSibling(""));
-        messages.println("exported " + summary + ", to " + outputFile);
         return ExitCode.OK;
+    }
+
+    private void exportLogNode(RestTarget target, Path dataDirectory, PrintWriter messages) throws IOException {
+        Path logDirectory = dataDirectory.resolve(Role.LOG.toString());
+        if (!Files.isDirectory(logDirectory)) {
+            throw new IllegalArgumentException(dataDirectory + " is not the data directory of a log node");
+        }
+        try (var _ = DataDirectory.lockDirectory(dataDirectory)) {
+            LogNodeExport export = new LogNodeExport(target, LogNodeContents.openDirectory(logDirectory), indexName);
+            writeFile(outputFile, export::writeRows, messages);
+        }
+    }
+
+    /** Creates {@code file} atomically. {@code rowWriter} returns a summary of its rows. */
+    static void writeFile(Path file, IOFunction<Writer, String> rowWriter, PrintWriter messages) throws IOException {
+        Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
+        String summary;
+        try (Writer output = Files.newBufferedWriter(partialFile)) {
+            summary = rowWriter.apply(output);
+        }
+        IOUtils.fsync(partialFile, false);
+        Files.move(partialFile, file);
+        FileDisk.syncDirectory(file.toAbsolutePath().resolveSibling(""));
+        messages.println("exported " + summary + ", to " + file);
     }
 }

@@ -108,6 +108,18 @@ final class LoadCommand implements Callable<Integer> {
         }
     }
 
+    /** Runs this command with its default options, as a step of the command {@code caller}, and returns the exit code. */
+    static int loadExport(CommandSpec caller, UrlOption gateway, String indexName, Path file)
+            throws IOException, InterruptedException {
+        LoadCommand command = new LoadCommand();
+        command.spec = caller;
+        command.gateway = gateway;
+        command.indexName = indexName;
+        command.inputOptions = new InputOptions();
+        command.path = file;
+        return command.call();
+    }
+
     private DocumentReader openExportReader(InputFile file, LiveDisplay display) throws IOException {
         if (definesIndex() || overwrite) {
             throw new IllegalArgumentException(
@@ -239,7 +251,7 @@ final class LoadCommand implements Callable<Integer> {
                 indexName,
                 versioning,
                 acceptsPriority(target, display) ? priority.name().toLowerCase(Locale.ROOT) : null,
-                export == null ? null : export.getSharedSeqNo(),
+                export == null ? null : export.getReplaceableSeqNo(),
                 export != null && export.areDeletesFinal(),
                 rejectionPrinter);
         long startNanos = System.nanoTime();

@@ -7,6 +7,7 @@ import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.settings.KnownSettings;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.backup.LogNodeRestore;
+import dev.tidemark.home.backup.RestoredTopology;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -47,6 +48,13 @@ final class RestoreCommand implements Callable<Integer> {
         boolean replaceTopology;
 
         @Option(
+                names = "--home",
+                paramLabel = "REGION",
+                description = "Makes that region the home, with its log nodes in cluster.yaml. The others are fenced.")
+        @Nullable
+        String homeRegion;
+
+        @Option(
                 names = "--skip-exports",
                 description =
                         "Lets home accept writes at once, instead of after the exports are loaded. Pass it on every log node or on none.")
@@ -72,6 +80,9 @@ final class RestoreCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "expected either --verify-only, or --config, --name and --data-dir");
         }
+        if (target != null && target.replaceTopology && target.homeRegion != null) {
+            throw new ParameterException(spec.commandLine(), "--home cannot be combined with --replace-topology");
+        }
         Backup backup = Backup.openBackup(backupDirectory);
         PrintWriter output = spec.commandLine().getOut();
         if (target == null) {
@@ -81,6 +92,13 @@ final class RestoreCommand implements Callable<Integer> {
             restoreNode(backup, target, output);
         }
         return ExitCode.OK;
+    }
+
+    private static RestoredTopology selectNodes(Target target) {
+        if (target.homeRegion != null) {
+            return new RestoredTopology.NewHome(target.homeRegion);
+        }
+        return target.replaceTopology ? new RestoredTopology.Configured() : new RestoredTopology.Saved();
     }
 
     /** The existing data is renamed only once its replacement is complete, and is never deleted. */
@@ -102,7 +120,7 @@ final class RestoreCommand implements Callable<Integer> {
             }
             IOUtils.rm(partial);
             try {
-                long seqNo = new LogNodeRestore(backup, config, target.replaceTopology, !target.skipExports)
+                long seqNo = new LogNodeRestore(backup, config, selectNodes(target), !target.skipExports)
                         .writeDirectory(node, partial);
                 if (Files.exists(directory)) {
                     Path replaced = directory.resolveSibling(

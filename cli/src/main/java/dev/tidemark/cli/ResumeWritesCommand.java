@@ -38,16 +38,15 @@ final class ResumeWritesCommand implements Callable<Integer> {
             throw new IllegalArgumentException("expected --skip-exports without the value [false]");
         }
         try (RestClient client = gateway.createClient()) {
-            RestTarget target = gateway.openTarget(client);
-            JsonNode result = target.executeWithRetries(
-                            RestRequest.create("POST", "/_write_hold/_release"), RETRY_TIMEOUT)
-                    .requireJson();
-            PrintWriter output = spec.commandLine().getOut();
-            output.println(
-                    result.required("released").asBoolean() ? "home accepts writes again" : "home holds no writes");
-            ReseedCommand.awaitDeferredReseed(
-                    target, result.path("reseed_seq_no").asLong(0), output);
+            releaseHold(gateway.openTarget(client), spec.commandLine().getOut());
         }
         return ExitCode.OK;
+    }
+
+    static void releaseHold(RestTarget target, PrintWriter output) throws IOException, InterruptedException {
+        JsonNode result = target.executeWithRetries(RestRequest.create("POST", "/_write_hold/_release"), RETRY_TIMEOUT)
+                .requireJson();
+        output.println(result.required("released").asBoolean() ? "home accepts writes again" : "home holds no writes");
+        ReseedCommand.awaitDeferredReseed(target, result.path("reseed_seq_no").asLong(0), output);
     }
 }

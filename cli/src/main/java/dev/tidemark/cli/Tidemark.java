@@ -39,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             VerifyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            RecoverCommand.class,
             ExportCommand.class,
             ReseedCommand.class,
             ResumeWritesCommand.class,

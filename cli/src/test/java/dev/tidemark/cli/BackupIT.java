@@ -267,6 +267,41 @@ class BackupIT {
     }
 
     @Test
+    void recoversTheWritesAfterABackupInOneCommand() throws IOException {
+        for (String index : cluster.execute(HOME, "GET", "/_alias", "").propertyNames()) {
+            cluster.execute(HOME, "DELETE", "/" + index, "");
+        }
+        cluster.execute(HOME, "PUT", "/obsolete", ONE_SHARD);
+        cluster.createIndex("stock", ONE_SHARD);
+        cluster.execute(HOME, "PUT", "/stock/_doc/sold", "{}");
+        Path backup = processes.getDirectory().resolve("recovered-backup");
+        runCommand(0, "backup", "--url", getUrl(), "--to", backup);
+        cluster.execute(HOME, "DELETE", "/obsolete", "");
+        cluster.execute(HOME, "DELETE", "/stock/_doc/sold", "");
+        cluster.execute(HOME, "PUT", "/stock/_doc/added?refresh=true", "{}");
+        Object[] recover = {"recover", "--url", getUrl(), "--backup", backup, "--to", processes.getDirectory()};
+        assertThat(runCommand(1, recover)).contains("home holds no writes");
+        String leader = cluster.findLeader();
+        processes.stopNode(leader);
+        Path lostNode = Files.createDirectory(processes.getDirectory().resolve("lost-node"));
+        copyDirectory(getLogDirectory(leader), lostNode.resolve("log"));
+        logNodes.stream().filter(processes::isRunning).forEach(processes::killNode);
+        logNodes.forEach(node -> restoreNode(0, backup, node, "--replace"));
+        logNodes.parallelStream().forEach(node -> processes.startNode(node, false));
+
+        assertThat(runCommand(0, recover)).contains(HOME + ": re-seeded", REMOTE + ": re-seeded");
+
+        Map<String, Long> recovered = readCurrentView(REMOTE, "stock").seqNosById();
+        assertThat(recovered).containsOnlyKeys("added");
+        assertThat(send(REMOTE, "GET", "/obsolete/_count", "").status()).isEqualTo(404);
+        Path file = lostNode.resolve("stock.ndjson");
+        assertThat(runCommand(0, "export", "--url", getUrl(), "--index=stock", "--data-dir", lostNode, "--to", file))
+                .contains("exported 1 documents and 1 deletes");
+        runCommand(0, "load", "--url", getUrl(), "--index=stock", file);
+        checkLiveCluster("stock", recovered);
+    }
+
+    @Test
     void reseedsTheRegionsFromAnEmptyHome() throws IOException {
         cluster.createIndex("books", TWO_SHARDS);
         for (int id = 0; id < 50; id++) {

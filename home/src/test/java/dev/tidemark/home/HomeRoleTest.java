@@ -24,6 +24,7 @@ import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.backup.LogNodeRestore;
+import dev.tidemark.home.backup.RestoredTopology;
 import dev.tidemark.home.consensus.CheckpointReader;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.flow.CommitTimeline;
@@ -331,7 +332,8 @@ class HomeRoleTest {
             stopNode(node);
             IOUtils.rm(directory.resolve(node));
         }
-        LogNodeRestore restore = new LogNodeRestore(backup, new ClusterConfig("test", topology, SETTINGS), false, true);
+        LogNodeRestore restore = new LogNodeRestore(
+                backup, new ClusterConfig("test", topology, SETTINGS), new RestoredTopology.Saved(), true);
         for (String node : LOG_NODES.subList(0, 2)) {
             restore.writeDirectory(topology.getNode(node), directory.resolve(node));
         }

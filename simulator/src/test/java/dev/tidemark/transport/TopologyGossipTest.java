@@ -97,6 +97,19 @@ class TopologyGossipTest {
     }
 
     @Test
+    void keepsTheLogNodesOfAReseedWhileItServesTheLostHistory() {
+        NodeSpec logNode = new NodeSpec("b", "us", List.of(Role.LOG), "localhost", 1, 2, 0, Map.of());
+        History reseeded = new History(History.EMPTY.appendEpoch(2, 1).epochs(), 1000);
+        Membership outdated = new Membership(CURRENT, "a");
+        outdated.observeCatalog(createCatalog(9, 1, CURRENT));
+        outdated.offerSnapshot(
+                new Membership.Snapshot(1000, reseeded, new Topology("us", List.of(CURRENT.getNode("a"), logNode))));
+        outdated.observeCatalog(createCatalog(9, 1, CURRENT));
+
+        assertThat(outdated.getTopology().listLogNodes()).containsExactly("b");
+    }
+
+    @Test
     void aNewLogNodeReachesARegionThatKnowsOnlyRemovedOnes() {
         NodeSpec relay = new NodeSpec("a", "eu", List.of(Role.RELAY), "localhost", 0, 0, 0, Map.of());
         Function<String, Topology> topologyFactory = logNode -> new Topology(

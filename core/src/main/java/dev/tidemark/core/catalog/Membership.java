@@ -20,6 +20,7 @@ public final class Membership {
     private volatile Topology topology;
 
     private volatile long storedSeqNo;
+    private volatile long knownLossSeqNo = Long.MAX_VALUE;
     private boolean hasHomeCatalog;
 
     /**
@@ -88,7 +89,13 @@ public final class Membership {
     public synchronized void observeHomeCatalog(Catalog catalog) {
         hasHomeCatalog = catalog.seqNo() > 0;
         awaitsLeaderAfterRestore = catalog.history().endsWithRestore(catalog.seqNo() + 1);
+        knownLossSeqNo = hasHomeCatalog && !awaitsLeaderAfterRestore ? catalog.knownLossSeqNo() : Long.MAX_VALUE;
         acceptCatalog(catalog, true);
+    }
+
+    /** Returns {@link Catalog#knownLossSeqNo} of the local log role, or the maximum while that is empty or awaits its first leader. A restore sets it to the wall clock. */
+    public long getKnownLossSeqNo() {
+        return knownLossSeqNo;
     }
 
     /** Ends the precedence of the local log role, which no longer follows the log, until its next catalog. */
@@ -106,7 +113,12 @@ public final class Membership {
         boolean otherHistory = awaitsLeaderAfterRestore || snapshot.conflictsWith(observed);
         if ((otherHistory ? replacesOtherHistory : observed.seqNo() > snapshot.seqNo())
                 && acceptable.test(observed.topology())) {
+            Snapshot previous = snapshot;
             replaceSnapshot(observed);
+            // A role that has yet to pass a re-seed needs the log nodes that serve it.
+            if (!hasHomeCatalog && observed.seqNo() < previous.history().reseedSeqNo()) {
+                topology = topology.addLogNodes(previous.topology());
+            }
         }
     }
 

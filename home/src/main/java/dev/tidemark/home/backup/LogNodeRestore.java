@@ -7,9 +7,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
-import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.settings.HomeSettings;
@@ -24,18 +22,15 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.lucene.util.IOUtils;
 
 /**
  * Prepares the files of one log node from a backup. Equal components give every log node the same state and group.
  *
- * @param replacesTopology whether the nodes of {@code config} replace those of the backup
  * @param holdsWrites whether home starts with a {@link WriteHold}
  */
-public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replacesTopology, boolean holdsWrites) {
+public record LogNodeRestore(Backup backup, ClusterConfig config, RestoredTopology nodes, boolean holdsWrites) {
     /** The wall clock's microseconds in 2001. A log gets this far only by continuing at that clock. */
     private static final long MIN_CLOCK_SEQ_NO = 1_000_000_000_000_000L;
 
@@ -44,7 +39,7 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
         Path checkpoint = directory.resolve("checkpoint");
         backup.copyFiles(checkpoint);
         AppliedState state;
-        UUID groupId = computeGroupId();
+        UUID groupId;
         try (DocumentStore store = new DocumentStore(
                 directory.resolve(HomeRole.STORE_DIRECTORY),
                 config.topology(),
@@ -54,8 +49,10 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
                     throw new IllegalStateException(reason);
                 })) {
             store.replaceState(checkpoint);
-            state = advanceState(store.getState(), groupId.getMostSignificantBits());
-            checkNode(node, state.catalog().topology());
+            Topology topology = nodes.createTopology(store.getState().catalog().topology(), config.topology());
+            checkNode(node, topology);
+            groupId = computeGroupId(topology);
+            state = advanceState(store.getState(), topology, groupId.getMostSignificantBits());
             store.writeUpdates(List.of(new StoreUpdate(state, null)));
             // Unlike closing the store, a checkpoint reports a failed flush.
             store.createCheckpoint(checkpoint);
@@ -67,10 +64,13 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
         return state.seqNo();
     }
 
-    private UUID computeGroupId() {
-        List<String> replacedNodes = replacesTopology
-                ? config.topology().nodes().stream().map(NodeSpec::name).toList()
-                : List.of();
+    private UUID computeGroupId(Topology topology) {
+        List<String> replacedNodes = switch (nodes) {
+            case RestoredTopology.Saved _ -> List.of();
+            case RestoredTopology.Configured _ ->
+                topology.nodes().stream().map(NodeSpec::name).toList();
+            case RestoredTopology.NewHome _ -> topology.listLogNodes();
+        };
         // Release 0.2.0 restores such a backup to another state, so it must get another group. So must a state with a
         // hold.
         String suffix = (followsClock() ? " clock" : "") + (holdsWrites ? " hold" : "");
@@ -87,7 +87,7 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
      * history. The first leader then continues above the lost records. Positions that follow the wall clock must not pass it, so
      * an epoch that stores no cause gets the shorter of the two forms in {@code LegacyEpochs}.
      */
-    private AppliedState advanceState(AppliedState saved, long epochId) {
+    private AppliedState advanceState(AppliedState saved, Topology topology, long epochId) {
         long seqNo = saved.seqNo() + (followsClock() ? 2 : History.SKIPPED_SEQ_NO_COUNT);
         History history = saved.catalog().extendHistory(epochId, saved.seqNo() + 1, EpochCause.RESTORE);
         Catalog catalog = saved.catalog()
@@ -97,11 +97,8 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
                         followsClock() && !saved.catalog().supports(ClusterVersion.V0_4)
                                 ? history.appendEpoch(epochId, seqNo)
                                 : history)
-                .withTopology(
-                        replacesTopology
-                                ? createTopology(saved.catalog().topology())
-                                : saved.catalog().topology());
-        if (replacesTopology) {
+                .withTopology(topology);
+        if (nodes instanceof RestoredTopology.Configured) {
             catalog = new CatalogEditor(catalog, seqNo, config.settings().get(HomeSettings.REPLICAS_BY_REGION))
                     .replaceGenerations(0);
         }
@@ -109,23 +106,12 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
         return new AppliedState(RestoredGroup.POSITION, tick.seqNo(), tick, catalog);
     }
 
-    /** Returns the configured nodes, with each voting set of {@code saved} whose relays they include. A surviving relay ignores an older set. */
-    private Topology createTopology(Topology saved) {
-        Map<String, VotingSet> votingSets = new TreeMap<>(saved.votingSets());
-        votingSets
-                .entrySet()
-                .removeIf(entry -> !config.topology()
-                        .listNodes(entry.getKey(), Role.RELAY)
-                        .containsAll(entry.getValue().listRelays()));
-        return config.topology().withVotingSets(votingSets);
-    }
-
     private static void checkNode(NodeSpec node, Topology topology) {
         if (!topology.listLogNodes().contains(node.name())
                 || !topology.getNode(node.name()).describeFixedProperties().equals(node.describeFixedProperties())) {
             throw new IllegalArgumentException("the backup has no log node [" + node.name()
                     + "] with the configured roles, host and ports; its log nodes are " + topology.listLogNodes()
-                    + ". To restore onto other nodes, see the option --replace-topology");
+                    + ". To restore onto other nodes, see the options --home and --replace-topology");
         }
     }
 }

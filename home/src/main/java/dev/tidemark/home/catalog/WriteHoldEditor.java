@@ -1,6 +1,7 @@
 package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ChangePositions.HeldRange;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
 import java.util.Objects;
@@ -28,8 +29,17 @@ public record WriteHoldEditor(CatalogEditor editor) {
 
     private Catalog replaceHold(@Nullable WriteHold hold) {
         Catalog catalog = editor.catalog();
-        return Objects.equals(hold, catalog.writeHold())
-                ? catalog
-                : catalog.withSeqNo(editor.seqNo()).withWriteHold(hold);
+        WriteHold previous = catalog.writeHold();
+        if (Objects.equals(hold, previous)) {
+            return catalog;
+        }
+        Catalog next = catalog.withSeqNo(editor.seqNo()).withWriteHold(hold);
+        if (hold != null || previous == null || previous.backupSeqNo() == 0) {
+            return next;
+        }
+        HeldRange range = new HeldRange(previous.backupSeqNo(), editor.seqNo());
+        return next.withIndexes(next.indexes().stream()
+                .map(index -> index.withChanges(index.changes().withHeldRange(range)))
+                .toList());
     }
 }

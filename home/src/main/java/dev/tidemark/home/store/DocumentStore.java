@@ -85,7 +85,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         this.state = emptyState;
         try {
             Files.createDirectories(directory);
-            if (listDatabaseNumbers().isEmpty()) {
+            if (listDatabaseNumbers(directory).isEmpty()) {
                 Files.createDirectory(directory.resolve("1"));
             }
             openDatabase();
@@ -212,7 +212,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     /** Replaces the state durably with the checkpoint, which is moved, or with the empty state if that is null. */
     public void replaceState(@Nullable Path checkpointDirectory) {
         reopenAfter(() -> {
-            Path nextDirectory = directory.resolve(Long.toString(readDatabaseNumber() + 1));
+            Path nextDirectory = directory.resolve(Long.toString(readDatabaseNumber(directory) + 1));
             if (checkpointDirectory == null) {
                 Files.createDirectory(nextDirectory);
             } else {
@@ -250,13 +250,13 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     }
 
     private void openDatabase() throws IOException {
-        databaseNumber = readDatabaseNumber();
+        databaseNumber = readDatabaseNumber(directory);
         // RocksDB takes a database for missing if it cannot access CURRENT, and would replace it with an empty one.
         options.database.setCreateIfMissing(
                 !listFileNames(getDatabaseDirectory()).contains("CURRENT"));
         FileDisk.syncDirectory(directory);
         FileDisk.syncDirectory(directory.resolve(".."));
-        for (long number : listDatabaseNumbers()) {
+        for (long number : listDatabaseNumbers(directory)) {
             if (number != databaseNumber) {
                 IOUtils.rm(directory.resolve(Long.toString(number)));
             }
@@ -280,13 +280,18 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         }
     }
 
-    private long readDatabaseNumber() throws IOException {
-        return listDatabaseNumbers().stream()
+    /** Returns the current database of the store in {@code directory}. */
+    public static Path findDatabaseDirectory(Path directory) throws IOException {
+        return directory.resolve(Long.toString(readDatabaseNumber(directory)));
+    }
+
+    private static long readDatabaseNumber(Path directory) throws IOException {
+        return listDatabaseNumbers(directory).stream()
                 .max(Long::compare)
                 .orElseThrow(() -> new IOException(directory + " has no database"));
     }
 
-    private List<Long> listDatabaseNumbers() throws IOException {
+    private static List<Long> listDatabaseNumbers(Path directory) throws IOException {
         return listFileNames(directory).stream()
                 .filter(name -> name.matches("\\d{1,18}"))
                 .map(Long::valueOf)

@@ -235,6 +235,25 @@ class BackupTest {
         assertThat(held.history()).isNotEqualTo(writable.history());
     }
 
+    @Test
+    void keepsTheNodesAndMakesTheOldLogNodesSparesInANewHome() {
+        List<NodeSpec> nodes = new ArrayList<>(TestTopology.TOPOLOGY.nodes().subList(3, 6));
+        RestoredTopology newHome = new RestoredTopology.NewHome("eu");
+        for (String name : List.of("eu-6", "eu-5", "eu-4")) {
+            assertThatThrownBy(() -> newHome.createTopology(TestTopology.TOPOLOGY, new Topology("eu", nodes)))
+                    .hasMessageContaining("at least 3 nodes with role [log] in region [eu]");
+            nodes.add(new NodeSpec(name, "eu", List.of(Role.LOG), "127.0.0.1", 0, 0, 0, Map.of()));
+        }
+
+        Topology topology = newHome.createTopology(TestTopology.TOPOLOGY, new Topology("eu", nodes));
+
+        assertThat(topology.listHomeLogNodes()).containsExactly("eu-4", "eu-5", "eu-6");
+        assertThat(topology.logMembership().spareNodes()).containsExactly("us-1", "us-2", "us-3");
+        assertThat(topology.nodes()).containsAll(TestTopology.TOPOLOGY.nodes());
+        assertThatThrownBy(() -> new RestoredTopology.NewHome("ap").createTopology(topology, topology))
+                .hasMessageContaining("no region [ap]");
+    }
+
     private static Catalog readCatalog(Path nodeDirectory) {
         try (DocumentStore store = openStore(nodeDirectory.resolve("store"))) {
             return store.getState().catalog();
@@ -249,7 +268,10 @@ class BackupTest {
             throws IOException {
         Path nodeDirectory = Files.createTempDirectory(directory, "node");
         new LogNodeRestore(
-                        backup, new ClusterConfig("test", topology, Settings.DEFAULTS), replacesTopology, holdsWrites)
+                        backup,
+                        new ClusterConfig("test", topology, Settings.DEFAULTS),
+                        replacesTopology ? new RestoredTopology.Configured() : new RestoredTopology.Saved(),
+                        holdsWrites)
                 .writeDirectory(topology.nodes().getFirst(), nodeDirectory);
         return nodeDirectory;
     }

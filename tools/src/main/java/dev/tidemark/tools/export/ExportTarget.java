@@ -137,9 +137,15 @@ public final class ExportTarget {
         }
     }
 
-    /** Returns the last position that home shares with the export. Any later write at home is newer than every row. */
-    public long getSharedSeqNo() {
-        return sharedSeqNo;
+    /** Returns the position after which any write at home is newer than every row. Versions order the rows of two exports of one history. */
+    public long getReplaceableSeqNo() {
+        return findHomeIndex()
+                .filter(_ -> header.fromLogNode())
+                .map(index -> homeChangesByIndexId.get(index.id()))
+                .map(ChangePositions::heldRange)
+                .filter(range -> range.backupSeqNo() == sharedSeqNo)
+                .map(ChangePositions.HeldRange::endSeqNo)
+                .orElse(sharedSeqNo);
     }
 
     /**

@@ -83,14 +83,8 @@ public final class IndexExport {
             throw new IOException("the region's watermark " + region.watermark() + " is below the backup's seq_no "
                     + backup.getSeqNo() + ", so it has nothing to export");
         }
-        List<ServedIndex> indexes = region.watermark() == readPointSeqNo
-                ? region.indexes()
-                : fetchPastIndexes(region.watermark()).orElseThrow(() -> new IOException(RELAY_FAILURE_MESSAGE));
-        ServedIndex index = indexes.stream()
-                .filter(candidate -> candidate.hasNameOrAlias(indexName))
-                .findFirst()
-                .orElseThrow(() -> new IOException("the region has no index [" + indexName + "]; it has "
-                        + indexes.stream().map(ServedIndex::name).toList()));
+        List<ServedIndex> indexes = fetchLastIndexes(gateway, region, readPointSeqNo);
+        ServedIndex index = selectIndex(indexes, indexName, "the region");
         knownTombstonesSeqNo = sharedHomeSeqNo;
         backupHasIndex = index.id() <= sharedBackupSeqNo
                 && backupCatalog.collectStoredIndexIds().contains(index.id());
@@ -106,7 +100,7 @@ public final class IndexExport {
         Optional<List<ServedIndex>> baseIndexes =
                 sharedHomeSeqNo == sharedBackupSeqNo && sharedBackupSeqNo == backup.getSeqNo()
                         ? Optional.of(ServedIndex.describeIndexes(backupCatalog, region.name()))
-                        : fetchPastIndexes(sharedHomeSeqNo);
+                        : fetchPastIndexes(gateway, region, sharedHomeSeqNo);
         Map<String, String> baseIndexNamesByAlias = new TreeMap<>();
         ServedIndex baseIndex = null;
         for (ServedIndex past : baseIndexes.orElse(List.of())) {
@@ -123,10 +117,38 @@ public final class IndexExport {
                 baseIndex,
                 indexes.stream().flatMap(other -> other.aliases().stream()).toList(),
                 baseIndexNamesByAlias,
-                indexes.stream().map(ServedIndex::name).toList());
+                indexes.stream().map(ServedIndex::name).toList(),
+                false);
     }
 
-    private Optional<List<ServedIndex>> fetchPastIndexes(long seqNo) throws IOException {
+    /** Returns the indexes at the end of the relays' logs. */
+    public static List<String> listIndexNames(RestTarget gateway) throws IOException {
+        RegionHistory readPoint = fetchHistory(gateway);
+        RegionHistory region = new RelayDeletes(gateway, readPoint, 0).findLogEnd(_ -> {});
+        return fetchLastIndexes(gateway, region, readPoint.watermark()).stream()
+                .map(ServedIndex::name)
+                .toList();
+    }
+
+    static ServedIndex selectIndex(List<ServedIndex> indexes, String name, String sourceDescription)
+            throws IOException {
+        return indexes.stream()
+                .filter(candidate -> candidate.hasNameOrAlias(name))
+                .findFirst()
+                .orElseThrow(() -> new IOException(sourceDescription + " has no index [" + name + "]; it has "
+                        + indexes.stream().map(ServedIndex::name).toList()));
+    }
+
+    private static List<ServedIndex> fetchLastIndexes(RestTarget gateway, RegionHistory region, long readPointSeqNo)
+            throws IOException {
+        return region.watermark() == readPointSeqNo
+                ? region.indexes()
+                : fetchPastIndexes(gateway, region, region.watermark())
+                        .orElseThrow(() -> new IOException(RELAY_FAILURE_MESSAGE));
+    }
+
+    private static Optional<List<ServedIndex>> fetchPastIndexes(RestTarget gateway, RegionHistory region, long seqNo)
+            throws IOException {
         for (String relay : region.relays()) {
             String path = "/_history/" + RestRequest.encodeSegment(relay) + "/indexes?at=" + seqNo;
             RestResponse response =
@@ -143,8 +165,16 @@ public final class IndexExport {
     }
 
     static RegionHistory fetchHistory(RestTarget gateway) throws IOException {
+        return fetchHistory(gateway, "/_history?timeout=20s");
+    }
+
+    public static RegionHistory fetchHomeHistory(RestTarget gateway) throws IOException {
+        return fetchHistory(gateway, "/_history/home");
+    }
+
+    private static RegionHistory fetchHistory(RestTarget gateway, String path) throws IOException {
         return Json.MAPPER.treeToValue(
-                gateway.executeWithRetries(RestRequest.create("GET", "/_history?timeout=20s"), RETRY_TIMEOUT)
+                gateway.executeWithRetries(RestRequest.create("GET", path), RETRY_TIMEOUT)
                         .requireJson(),
                 RegionHistory.class);
     }
@@ -178,8 +208,7 @@ public final class IndexExport {
                     + " to the index; the writes that home lost are only in a region that has not");
         }
 
-        return putCount + " documents and " + deleteCount + " deletes, from after seq_no " + header.afterSeqNo()
-                + " through " + region.watermark();
+        return header.describeRows(putCount, deleteCount);
     }
 
     /** Exports the writes that no search shows. It scans twice, because a file must have only the last row of an id. */
@@ -267,14 +296,21 @@ public final class IndexExport {
     }
 
     private void exportRecord(DocumentRecord record, Writer output) throws IOException {
+        writeRecord(record, output);
+        if (record instanceof DocumentRecord.Put) {
+            putCount++;
+        } else {
+            deleteCount++;
+        }
+    }
+
+    static void writeRecord(DocumentRecord record, Writer output) throws IOException {
         ObjectNode row = Json.MAPPER.createObjectNode().put("_id", record.id());
         putVersions(row, record);
         if (record instanceof DocumentRecord.Put put) {
             row.putRawValue("_source", new RawValue(new String(put.source(), UTF_8)));
-            putCount++;
         } else {
             row.putNull("_source");
-            deleteCount++;
         }
         writeLine(output, row);
     }
@@ -385,7 +421,7 @@ public final class IndexExport {
     }
 
     /** A source can have line breaks, but only between its tokens. */
-    private static void writeLine(Writer output, Object row) throws IOException {
+    static void writeLine(Writer output, Object row) throws IOException {
         output.write(Json.MAPPER.writeValueAsString(row).replace('\n', ' ').replace('\r', ' '));
         output.write('\n');
     }

@@ -58,7 +58,7 @@ class ExportTargetTest {
 
         assertThatThrownBy(() -> createTarget(false))
                 .hasMessageContainingAll("seq_no 10", "[eu]", "through 12", "--allow-missing-writes");
-        assertThat(createTarget(true).getSharedSeqNo()).isEqualTo(BACKUP_SEQ_NO);
+        assertThat(createTarget(true).getReplaceableSeqNo()).isEqualTo(BACKUP_SEQ_NO);
     }
 
     @Test
@@ -110,7 +110,8 @@ class ExportTargetTest {
                 INDEX,
                 List.of(),
                 Map.of(),
-                List.of("items"));
+                List.of("items"),
+                false);
         URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
         return new ExportTarget(
                 client.openTarget(url), Json.MAPPER.valueToTree(header), "items", allowsMissingWrites, messages::add);

@@ -408,7 +408,10 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private void reportConflict(String conflict) {
         following = false;
         driver.endLeadership(driver.getLeaderTerm());
+        context.membership().releaseHomeCatalog();
         if (System.nanoTime() - nextConflictReportNanos >= 0) {
+            // An export reads the store, and no leader will replay the log into it after a crash.
+            driver.requestFlush();
             nextConflictReportNanos = System.nanoTime() + CONFLICT_REPORT_INTERVAL.toNanos();
             LOG.error(
                     "log node [{}] holds another history than the leader, and stays out of the group: {}. Stop it and move"

@@ -124,9 +124,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 .onMessage(
                         SpareFence.class,
                         log.statusLoop,
-                        (_, fence) -> log.supervisor
-                                .findMember()
-                                .ifPresent(member -> fence.maybeExcludeMember(member, context.getTopology(), storage)));
+                        (_, fence) -> fence.maybeFenceNode(
+                                context, log.supervisor.findMember().orElse(null), storage));
         log.registerGauges(context.metrics());
         log.supervisorLoop.execute(log.supervisor::startSupervision);
         // The supervisor's loop uses the disk, so it can hang with it.

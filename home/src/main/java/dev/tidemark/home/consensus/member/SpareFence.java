@@ -2,57 +2,86 @@ package dev.tidemark.home.consensus.member;
 
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.consensus.MemberIdentity;
+import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.StatusRound;
 import dev.tidemark.home.consensus.TermSkip;
 import dev.tidemark.home.consensus.ratis.LogStorage;
 import dev.tidemark.home.consensus.ratis.RatisMember;
+import dev.tidemark.home.consensus.ratis.RestoredGroup;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Message;
 import dev.tidemark.transport.RoleContext;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stops spare log nodes that have elected a second leader, from disks on which they were still the whole group. */
-public record SpareFence(MemberIdentity leader, long term) implements Message {
+/**
+ * Stops spare log nodes that can elect a second leader: those of a group that a restore has replaced, and those with disks on which
+ * they were still the whole group.
+ *
+ * @param knownLossSeqNo that of the leader's catalog, which orders two restored groups
+ */
+public record SpareFence(MemberIdentity leader, long term, long knownLossSeqNo) implements Message {
     private static final Logger LOG = LoggerFactory.getLogger(SpareFence.class);
 
     /** Sends a fence to each spare if {@code round} shows a working leader. */
     static void sendFences(RoleContext context, StatusRound round) {
+        long knownLossSeqNo = context.membership().getKnownLossSeqNo();
         round.findWorkingLeader().ifPresent(status -> {
-            SpareFence fence = new SpareFence(status.identity(), status.term());
+            SpareFence fence = new SpareFence(status.identity(), status.term(), knownLossSeqNo);
             for (String spare : context.getTopology().logMembership().spareNodes()) {
                 context.endpoint().send(new Address(spare, Role.LOG), Lane.CONTROL, fence);
             }
         });
     }
 
-    /** A start from old disks skips terms. That distinguishes it from a delayed fence of a leader that was since removed. */
-    void maybeExcludeMember(RatisMember member, Topology topology, LogStorage storage) {
-        String leaderNode = leader.id().node();
-        long memberTerm = member.getTerm();
-        if (Objects.equals(member.getIdentity().group(), leader.group())
-                && member.findLeader().isPresent()
-                && topology.findNode(leaderNode).isEmpty()
-                && TermSkip.isSkip(Math.min(term, memberTerm), Math.max(term, memberTerm))) {
-            excludeMember(
-                    member,
-                    storage,
-                    "its disk is from before it became a spare of the group that [" + leaderNode + "] leads");
+    /** {@code member} is null while no server runs. The stored fence then applies to the next one. */
+    void maybeFenceNode(RoleContext context, @Nullable RatisMember member, LogStorage storage) {
+        try {
+            Optional<MemberIdentity> identity =
+                    member != null ? Optional.of(member.getIdentity()) : storage.readIdentity(LogPosition.NONE);
+            identity.map(MemberIdentity::group)
+                    .flatMap(group -> findReason(context, group, member))
+                    .ifPresent(reason -> {
+                        if (member != null) {
+                            member.excludeFromGroup(reason);
+                        }
+                        if (storage.readFence().isEmpty()) {
+                            storage.writeFence(reason);
+                            LOG.error(
+                                    "log node [{}] is fenced: {}. To save its writes, stop it and run 'tidemark export --data-dir'",
+                                    context.node().name(),
+                                    reason);
+                        }
+                    });
+        } catch (UncheckedIOException e) {
+            LOG.warn("cannot read the identity or store the fence: {}", e.getMessage());
         }
     }
 
-    private static void excludeMember(RatisMember member, LogStorage storage, String reason) {
-        member.excludeFromGroup(reason);
-        try {
-            if (storage.readFence().isEmpty()) {
-                storage.writeFence(reason);
-            }
-        } catch (UncheckedIOException e) {
-            LOG.warn("cannot store the fence, which a restart therefore lifts: {}", e.getMessage());
+    private Optional<String> findReason(RoleContext context, Group group, @Nullable RatisMember member) {
+        String leaderNode = leader.id().node();
+        Group leaderGroup = Objects.requireNonNull(leader.group());
+        if (!group.equals(leaderGroup)) {
+            return Optional.of("a restore has replaced its group with the one that [" + leaderNode + "] leads")
+                    .filter(_ -> RestoredGroup.isRestored(leaderGroup)
+                            && knownLossSeqNo > context.membership().getKnownLossSeqNo());
         }
+        return Optional.of("its disk is from before it became a spare of the group that [" + leaderNode + "] leads")
+                .filter(_ -> member != null && hasSecondLeader(member, context.getTopology()));
+    }
+
+    /** A start from old disks skips terms. That distinguishes it from a delayed fence of a leader that was since removed. */
+    private boolean hasSecondLeader(RatisMember member, Topology topology) {
+        long memberTerm = member.getTerm();
+        return member.findLeader().isPresent()
+                && topology.findNode(leader.id().node()).isEmpty()
+                && TermSkip.isSkip(Math.min(term, memberTerm), Math.max(term, memberTerm));
     }
 }

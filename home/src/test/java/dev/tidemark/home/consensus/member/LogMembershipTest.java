@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -140,6 +141,37 @@ class LogMembershipTest {
                     .isNotEqualTo(MemberStatus.Activity.INACTIVE);
             assertThat(pollAsUnknownLeader(cluster.getNode("log0"), List.of("log9")))
                     .isEqualTo(MemberStatus.Activity.INACTIVE);
+        }
+    }
+
+    @Test
+    void fencesANodeOnlyForARestoreAfterItsOwn(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            cluster.startAll();
+            Node node = cluster.awaitLeader();
+            node.context()
+                    .membership()
+                    .observeHomeCatalog(
+                            Catalog.create(1, History.EMPTY, cluster.getTopology(), List.of(), Settings.DEFAULTS)
+                                    .withKnownLossSeqNo(100));
+            new RestoredGroup(new UUID(1, 2), cluster.getTopology())
+                    .writeMemberFiles("log0", directory.resolve("restored"));
+            MemberIdentity leader = new LogStorage(directory.resolve("restored"))
+                    .readIdentity(RestoredGroup.POSITION)
+                    .orElseThrow();
+            var endpoint = node.context().endpoint();
+
+            endpoint.send(endpoint.getAddress(), Lane.CONTROL, new SpareFence(leader, 1, 99));
+            assertThat(cluster.getStatus("log0").activity()).isEqualTo(MemberStatus.Activity.LEADING);
+            endpoint.send(endpoint.getAddress(), Lane.CONTROL, new SpareFence(leader, 1, 101));
+            assertThat(cluster.getStatus("log0").activity()).isEqualTo(MemberStatus.Activity.INACTIVE);
+
+            cluster.killNode("log0");
+            cluster.startNode("log0");
+            assertThat(await().until(() -> cluster.findMember("log0"), Optional::isPresent)
+                            .orElseThrow()
+                            .findHistoryConflict())
+                    .isPresent();
         }
     }
 
@@ -274,6 +306,9 @@ class LogMembershipTest {
             for (String spare : original.listLogNodes()) {
                 publishTopology(cluster.startNode(spare), 1, original);
             }
+            await().until(() -> original.listLogNodes().stream()
+                    .flatMap(spare -> cluster.findMember(spare).stream())
+                    .anyMatch(member -> member.findHistoryConflict().isPresent()));
             assertNoLeader(cluster, original.listLogNodes());
         }
     }

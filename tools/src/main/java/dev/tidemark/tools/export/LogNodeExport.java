@@ -1,0 +1,62 @@
+package dev.tidemark.tools.export;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.protocol.history.BackupContents;
+import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.tools.client.RestTarget;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.List;
+import java.util.Map;
+
+/** Writes the changes of one index that the store of a fenced log node holds beyond the history that it shares with home. Not thread-safe. */
+public final class LogNodeExport {
+    private final BackupContents store;
+    private final ExportHeader header;
+    private long putCount;
+    private long deleteCount;
+
+    /** Fails if home has every record of {@code store}. */
+    public LogNodeExport(RestTarget gateway, BackupContents store, String indexName) throws IOException {
+        this.store = store;
+        Catalog catalog = store.readCatalog();
+        long sharedSeqNo = catalog.history()
+                .findCommonSeqNo(
+                        store.getSeqNo(),
+                        new History(IndexExport.fetchHomeHistory(gateway).epochs()));
+        if (sharedSeqNo == store.getSeqNo()) {
+            throw new IOException("home has every record of the log node, through seq_no " + sharedSeqNo);
+        }
+        List<ServedIndex> indexes =
+                ServedIndex.describeIndexes(catalog, catalog.topology().homeRegion());
+        header = new ExportHeader(
+                ExportHeader.FORMAT_VERSION,
+                sharedSeqNo,
+                store.getSeqNo(),
+                catalog.history().epochs(),
+                IndexExport.selectIndex(indexes, indexName, "the log node"),
+                0,
+                null,
+                indexes.stream().flatMap(index -> index.aliases().stream()).toList(),
+                Map.of(),
+                indexes.stream().map(ServedIndex::name).toList(),
+                true);
+    }
+
+    /** Returns a summary of the rows. */
+    public String writeRows(Writer output) throws IOException {
+        IndexExport.writeLine(output, Map.of(ExportHeader.PROPERTY_NAME, header));
+        store.scanDocuments(header.index().id(), records -> {
+            for (DocumentRecord record : records) {
+                if (record.seqNo() > header.afterSeqNo()) {
+                    IndexExport.writeRecord(record, output);
+                    putCount += record instanceof DocumentRecord.Put ? 1 : 0;
+                    deleteCount += record instanceof DocumentRecord.Delete ? 1 : 0;
+                }
+            }
+        });
+        return header.describeRows(putCount, deleteCount);
+    }
+}
