@@ -716,3 +716,8 @@ These await a second reader.
 | --- | --- |
 | `ShardMergePolicyTest` | A result may take a quarter of the memory instead of an eighth, so two memory sizes are halved. The limits in bytes and the assertions are the same. |
 | `CompressedSourceFormatTest` | It runs below cluster version 0.4, the only case in which that format is still written. `SourceFormatTest` covers the new one. |
+
+## Paced increments under a new leader
+
+`FlowControlTest`'s expected failure for bug 410 now passes as `keepsPacedIncrementsNormalThatStartUnderTheInitialLimitOfALeader`, with the same load and seed. It still demands
+no low bulk and no refused write. **Its limit of 50 ms applies from the fifth second, not the second,** because the initial limit holds writes for the first two by design.

@@ -116,6 +116,20 @@ class WriteClassifierTest implements HomeClient {
         assertThat(normalCountsById).containsOnlyKeys("paced");
     }
 
+    /** The backlog grows by a bulk every 0.4 s. */
+    @Test
+    void recognizesANewPacedFeedOfLargeBulksByItsBacklog() {
+        capacity = 3_750;
+        for (int bulkIndex = 0; bulkIndex < 80; bulkIndex++) {
+            simulation.schedule(bulkIndex * 100_000_000L, () -> sendWrites("feed", 500, null, WriteOperation.Type.INDEX));
+        }
+        runPacedWrites(0, 3);
+        lowCountsById.clear();
+        runPacedWrites(0, 5);
+
+        assertThat(lowCountsById).isEmpty();
+    }
+
     @Test
     void coalescesSingleWritesOnlyWithinTheirPriority() {
         for (int i = 0; i < 5; i++) {
