@@ -121,7 +121,8 @@ class WriteClassifierTest implements HomeClient {
     void recognizesANewPacedFeedOfLargeBulksByItsBacklog() {
         capacity = 3_750;
         for (int bulkIndex = 0; bulkIndex < 80; bulkIndex++) {
-            simulation.schedule(bulkIndex * 100_000_000L, () -> sendWrites("feed", 500, null, WriteOperation.Type.INDEX));
+            simulation.schedule(
+                    bulkIndex * 100_000_000L, () -> sendWrites("feed", 500, null, WriteOperation.Type.INDEX));
         }
         runPacedWrites(0, 3);
         lowCountsById.clear();
