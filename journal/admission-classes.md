@@ -60,3 +60,36 @@ These are single runs of 10 to 20 s, not three alternating pairs, and their inde
 - A writer that never has to queue is never low, whatever it costs searches.
 - A paced writer can be low for a while on a gateway that has never seen it run without queueing.
 - The five states of the overall limit are unchanged. The low limit adds none.
+
+## Overloads, and brief queues
+
+Bug [410](bugs/410-new-paced-feed-is-throttled.md) lists the later changes: a queue per flow, quick refusals, a quarter of a write per attribute update, and a capacity that only a lasting queue measures.
+They were measured together, in one run each, with all roles of one region on eight cores. The load started on cold nodes, and was measured from its 50th to its 75th second.
+
+| 10,000 standard writes/s and 30,000 increments/s offered | before, 500,000 listings | after, 300,000 |
+| --- | --- | --- |
+| Saved standard writes/s | 1,318 | 9,837 |
+| Refused standard writes | 213,753 | 0 |
+| Their acknowledgement, p99, ms | 15,073 | 205 |
+| Saved increments/s | 1,652 | 25,863, and all from the 65th second on |
+| Their acknowledgement, p99, ms | 15,729 | 414 |
+
+`BatchJobSimulationTest` now gives 440, 440 and 450 ms beside 1,660, 1,572 and 1,500 writes/s: 60 ms less lag, for a tenth of the job's rate.
+
+**T28 is still missed.** On 150,000 listings, with the index node pinned to two cores after its start, and 1,000 searches/s:
+
+| | without the job | with it | the job alone |
+| --- | --- | --- | --- |
+| Delete lag, p99, ms | 136 | 342 | |
+| Search, p99, ms | 36 | 204 | |
+| The job's writes/s | | 2,685 | 7,260 |
+
+No search was refused there; a run without pinning and with 1 GB heaps refused 401. A trace of the controller showed two causes:
+
+- **Searches queue in bursts of up to 3 s,** although the node is under half busy. Each cuts the job's rate by up to 70%, and the bursts continue at the minimum rate. Their source was not identified.
+- **A replica's report is up to 0.1 s old, and its phase drifts slowly.** For seconds that looks like a queue of 30 ms, and once it lowered the capacity from 6,000 to 2,000.
+
+| tried against the second, in simulation | result |
+| --- | --- |
+| Relays send the age of the replicas' reports, and the leader subtracts it | Delete lag of 660 to 1,260 ms |
+| An excess under 50 ms lowers the capacity by only 2.5% a second | 450 ms beside 1,587 to 1,660 writes/s, but an overloaded flow waited for 1.1 s, over its test's limit |
