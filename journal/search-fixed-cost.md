@@ -1,10 +1,12 @@
 # The fixed cost of a search
 
-2027-01-09. **Decision:** responses cross threads in batches, and small aggregations are merged on the thread that received them.
-A preference for local replicas remains a patch. A gateway saves about 7%. **The target is not reached:** 100 µs on gateways and relays beside a local copy, and 200
-otherwise, at 5,000 searches/s. A gateway alone takes 287 µs at 1,200/s. Neither the target's rate nor a local copy was measured.
+2027-01-09. **Decision:** the reads of a batch go to the same nodes in groups of 16, and a fast local replica is preferred. Responses cross threads in batches, and small
+aggregations are merged on the thread that received them. One thread per search, and fewer polls, gained nothing and remain a patch.
 
-## Method
+**The target is missed.** At 5,000 searches/s with TLS, a gateway takes 274 µs with three remote shards, and 164 beside a local copy. The relays add about 33. The targets for both roles together are 200 and 100.
+Those figures are from [the second pass](#the-second-pass).
+
+## Method of the first pass
 
 One region without TLS, on 5 or 6 cores of an oversubscribed host: three nodes with `log` and `relay` that use only C1, one index node, and one or two
 gateways. `bench --workload marketplace --listings 6000 --shards 6 --write-rate 10`, 70 to 80 s of warm-up, then 20 s of async-profiler with kernel stacks.
@@ -33,7 +35,7 @@ take 56 µs, and no Java method takes over 4 by itself. The same JSON costs 21 �
 ## Roofline
 
 An estimate from this profile. A search needs one read and one write of the client's socket (23 µs), and one parse and one rendering with warm caches (about 15).
-A remote replica adds about 10 for two more system calls per batch and their copies. Everything else can be shared by a batch. So a gateway's floor is 40 to 50 µs, a sixth of its cost.
+A remote replica adds about 10 for two more system calls per batch and their copies. Everything else can be shared by a batch. That gave a floor of 40 to 50 µs, which [was too low](#what-remains): it omits TLS and full pages.
 
 ## Changes
 
@@ -51,20 +53,58 @@ Each gain is the difference between the stacks of that code. One of 2 µs is 24 
 
 About 3 µs of the first row, the rendering, only moved to the transport's thread. The processes' CPU times were 337 and 317 µs.
 
-The router ignores that a replica is local, and spreads each batch over all copies. With [this patch](search-fixed-cost-local-replica.patch), the local one has half the cost and gets a whole batch, while its latency is
-below 20 ms. Without that limit, a few clients with slow searches would leave the other copies idle. In `RegionReadTest` it gets over 95% of the calls, and under 5% once it takes 30 ms.
-**It is not applied:** its gain is not measured, and `ClusterSimulationTest` was stopped after 200 s, build included, without a result.
-The gain of completing a batch of local calls as one task is not measured either.
+## The second pass
 
-## What remains, largest first
+Several builds ran as gateways of one cluster, with TLS, each configured for four cores, on 7 or 8 cores of a shared host. They took turns at 5,000 searches/s, from an open-loop
+generator with 800 connections. The tables have thread CPU time without the compiler, in three windows of 6 or 7 s. There were 60,000 listings, no writes, and `timer_scale: 5`.
+The generator repeated 100 marketplace searches with 8 kB per response, so that the index nodes' response cache left CPU for the gateways. It checked only the status.
+The cores were 75 to 87% busy in the remote layout, so its latencies say nothing.
 
-None of these was tried.
+| µs per search | gateway; 3 shards, 4 copies | those 12 index nodes, with C1 only | gateway beside a local copy |
+| --- | --- | --- | --- |
+| Before | 285, 286, 282 | 785, 818, 784 | 193, 193, 196 |
+| **Groups of 16, and the local replica** | 276, 269, 274 | 648, 644, 657 | 164, 166, 164 |
+| And one thread per search, on two HTTP threads | 243, 250, 247 | 732, 712, 681 | |
+| And at most one poll per millisecond | 246, 247, 240 | 730, 724, 699 | |
+| *A second run:* groups of 16 | 279, 259, 266 | 623, 635, 639 | |
+| One thread per search and groups of 20, on two HTTP threads | 247, 229, 241 | 608, 579, 644 | |
+| The same on three | 271, 268, 261 | 677, 633, 610 | 176, 176, 179 |
+| And batches of 48 | 253, 245, 243 | 606, 588, 572 | |
+| *A third run, with batches of 48:* groups of 20 | 277, 271 | | |
+| And at most one poll per millisecond | 274, 274 | | |
+| One thread per search, on three HTTP threads | 272, 267 | | |
 
-1. **Measure at 5,000 searches/s per gateway,** on an idle machine, with TLS, full pages and a local copy. Batches are then twice as large.
-2. **Plans and matchers per shard and segment:** 163 µs, on only 6,000 listings.
-3. **The exchange.** It wakes the gateway's loop and control thread, and two threads on each of three relays. Calling two relays, and the third after a delay, would save up to a third.
-   A relay could answer an unchanged point on its I/O thread. Batches of 64 would make fewer exchanges above 3,200 searches/s, and lengthen the wait.
-4. **One wake-up of an HTTP thread per request.** A read waits for its batch anyway, so its body could be parsed there, and a busy thread could poll once per
-   millisecond. The first delays the error of a malformed request; the second delays writes.
-5. **JSON and DSL on the index node:** 82 µs. A cache of compiled queries helps only repeated searches. `multi_match` analyzes its text once per field.
-6. **Copies of hits.** A gateway copies each four times: into the frame, out of CBOR, into the response, and into a direct buffer.
+The third run's first window is omitted, because the gateways were still compiling. Three relays with C2 took 33 µs per search above their idle cost.
+
+- **Groups save the index nodes' CPU, and little of the gateway's.** A batch had made 12 writes, and now makes at most 6. In `RegionReadTest`, 45,000 reads/s at 85% of 12 simulated nodes'
+  capacity have a p99 of 11.9 ms without groups, 11.8 with groups of 8, and under 15 with groups of 16.
+- **The local replica** has a quarter of the cost, and gets a whole batch, while its latency is below 20 ms. Without that limit, a few clients with slow searches would leave the other copies idle.
+- **[One thread per search](search-fixed-cost-one-thread.patch)** gives each HTTP thread its own connection to each index node, and resumes a read there after the exchange.
+  We expected a third, from fewer cache misses and hand-offs. It saves a tenth on two threads, which would limit a gateway of four cores to about 9,000 searches/s. On three, the groups shrink and the gain is gone. It is not applied.
+- **Fewer polls,** in the same patch, removed up to a third of the HTTP threads' wake-ups, and no measurable CPU time.
+- **Batches of 48** save about 7%, and raise that simulated p99 to 16 ms. The region's p99 is over its target too, so they are not applied.
+- **A node now sends 12 hits of a page of 24 from three shards, instead of 10.** By the binomial distribution, 8% of the full first pages then need a fetch, instead of 40%. In these runs
+  14% of the searches had a second round, later pages included. Its effect on latency was not measured.
+
+A first attempt loaded two gateways at once. It saturated the cores, and both took the same time.
+
+## What remains
+
+The profile of the one-thread gateway, with 266 µs under the profiler, is flat:
+
+| part | µs |
+| --- | --- |
+| Sockets and TLS: writing the response; writing calls; all reads | 34; 24; 27 |
+| The exchange and heartbeats | 23 |
+| CBOR | 25 |
+| Merging and rendering | 29 |
+| JSON and the search's definition | 14 |
+| HTTP codec and admission | 13 |
+| Futures, routing, limits, frames, timers and collections | 77 |
+
+The first row is the roofline of this protocol on this machine: 85 µs, of which the loopback's receive path is about 20. None of the following was tried:
+
+1. A codec for shard requests and responses that copies no hit, for up to 25 µs.
+2. Calling two relays, and answering an unchanged point on a relay's I/O thread, for up to half of the 50 µs that exchanges cost both roles.
+3. Routing equal searches to one copy, which would raise the hits of its response cache, but break up the groups.
+4. In an overload, the hedge timer visits every overdue round each 10 ms. That took 27 µs per search on separate machines.

@@ -4,18 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.simulator.Simulation;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadQueueTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -74,6 +80,31 @@ class ReadQueueTest {
         assertThat(whileAllWorkersBlock).succeedsWithin(TIMEOUT);
         others.release(2);
         assertThat(queued).succeedsWithin(TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 1", "1000, 7"})
+    void startsWorkersByTheExpectedDurationOfTheQueuedReads(int readMicros, int expectedWorkerCount) {
+        Simulation simulation = new Simulation(1);
+        Queue<Runnable> workers = new ArrayDeque<>();
+        ReadQueue simulated = new ReadQueue(
+                simulation.createLoop(),
+                new ReadQueue.Limits(8, 100),
+                workers::add,
+                () -> 0,
+                new SimpleMeterRegistry().timer("delay"));
+        Supplier<Integer> read = () -> {
+            simulation.runFor(Duration.ofNanos(1_000L * readMicros));
+            return 0;
+        };
+        for (int i = 0; i < 100; i++) {
+            simulated.submitRead(false, read);
+            workers.remove().run();
+        }
+
+        IntStream.range(0, 8).forEach(_ -> simulated.submitRead(false, read));
+
+        assertThat(workers).hasSize(expectedWorkerCount);
     }
 
     @Test
