@@ -721,3 +721,10 @@ These await a second reader.
 
 `FlowControlTest`'s expected failure for bug 410 now passes as `keepsPacedIncrementsNormalThatStartUnderTheInitialLimitOfALeader`, with the same load and seed. It still demands
 no low bulk and no refused write. **Its limit of 50 ms applies from the fifth second, not the second,** because the initial limit holds writes for the first two by design.
+
+## Sparse heartbeats
+
+| test | change |
+| --- | --- |
+| `SimulatedReadRegion`, and the simulation's `ObservedEndpoint` | `isReachable` had detected a pause at least as early as `isResponsive`. It now takes up to ten times as long, as in the transport. That changes the schedule of every seed. |
+| `RegionReadTest.sendsNoCallToAnUnresponsiveNode` | One read now precedes the pause, because an idle gateway detects a pause only after 1.5 s. The limit is the same. A new test bounds the reads of an idle gateway at 80 ms. |

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * with a preference for the local node and for nodes that hold many of the shards. Thread-safe.
  */
 final class ReplicaRouter {
+    /** With more index nodes than this, a node gets frequent heartbeats only once a call to it is overdue; otherwise while there are reads. */
+    private static final int MAX_MONITORED_NODE_COUNT = 24;
+
     record Assignment(NodeLoad node, List<ShardId> shards) {}
 
     /** A node, with the indexes in one read's shard list of the shards for which it holds the read point. */
@@ -173,7 +176,9 @@ final class ReplicaRouter {
     }
 
     private boolean isReachable(NodeLoad node) {
-        return context.endpoint().isReachable(node.getName());
+        return loads.size() <= MAX_MONITORED_NODE_COUNT
+                ? context.endpoint().isResponsive(node.getName())
+                : context.endpoint().isReachable(node.getName());
     }
 
     private Stream<NodeLoad> streamReachableReplicas(ScatterSession session, ShardId shard) {

@@ -279,7 +279,18 @@ class RegionReadTest {
     }
 
     @Test
+    void hedgesTheFirstReadsOfAnIdleGatewayThatHasNotDetectedAPause() {
+        region.pauseNode("a", Duration.ofSeconds(1));
+        region.measureFor(Duration.ofMillis(200));
+        startBurst(32);
+        region.measureFor(Duration.ofMillis(80));
+        assertThat(region.latencies).hasSize(32);
+    }
+
+    @Test
     void sendsNoCallToAnUnresponsiveNode() {
+        region.startRead();
+        region.measureFor(Duration.ofMillis(20));
         region.pauseNode("a", Duration.ofSeconds(1));
         region.measureFor(Duration.ofMillis(200));
         startBurst(32);

@@ -184,18 +184,26 @@ final class SimulatedReadRegion {
         simulation.runFor(Duration.ofSeconds(1));
     }
 
-    /** The simulated network knows of a pause at once; a real gateway only after the heartbeat timeout. */
+    /** The simulated network knows of a pause at once; a real gateway only after ten heartbeat timeouts, or one after it asks {@code isResponsive}. */
     private RoleContext delayFailureDetection(RoleContext context) {
         long timeoutNanos =
                 context.settings().get(TransportSettings.HEARTBEAT_TIMEOUT).toNanos();
+        Map<String, Long> queryNanosByNode = new HashMap<>();
         Endpoint endpoint = (Endpoint) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Endpoint.class}, (_, method, arguments) -> {
-                    Long pauseNanos = method.getName().equals("isResponsive")
-                            ? pauseNanosByNode.get((String) arguments[0])
-                            : null;
-                    return pauseNanos != null && clientLoop.getNanoTime() - pauseNanos < timeoutNanos
-                            ? true
-                            : method.invoke(context.endpoint(), arguments);
+                    if (List.of("isResponsive", "isReachable").contains(method.getName())) {
+                        String node = (String) arguments[0];
+                        long nowNanos = clientLoop.getNanoTime();
+                        if (method.getName().equals("isResponsive")) {
+                            queryNanosByNode.putIfAbsent(node, nowNanos);
+                        }
+                        Long pauseNanos = pauseNanosByNode.get(node);
+                        boolean monitored = nowNanos - queryNanosByNode.getOrDefault(node, nowNanos) >= timeoutNanos;
+                        if (pauseNanos != null && nowNanos - pauseNanos < (monitored ? 1 : 10) * timeoutNanos) {
+                            return true;
+                        }
+                    }
+                    return method.invoke(context.endpoint(), arguments);
                 });
         return new RoleContext(
                 context.node(),

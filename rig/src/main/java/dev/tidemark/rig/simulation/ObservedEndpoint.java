@@ -74,11 +74,25 @@ final class ObservedEndpoint implements Endpoint {
 
     @Override
     public boolean isResponsive(String node) {
+        return pollLiveness(node, MAX_DETECTION_DELAY_NANOS);
+    }
+
+    @Override
+    public boolean isReachable(String node) {
+        return pollLiveness(node, 10 * MAX_DETECTION_DELAY_NANOS);
+    }
+
+    private boolean pollLiveness(String node, long maxDelayNanos) {
         CachedLiveness liveness = livenessByNode.get(node);
-        if (liveness == null || liveness.expiryNanos() <= simulation.getNanoTime()) {
+        long nowNanos = simulation.getNanoTime();
+        if (liveness == null || liveness.expiryNanos() <= nowNanos) {
+            liveness = new CachedLiveness(delegate.isResponsive(node), Long.MAX_VALUE);
+        }
+        // A node that returns answers the pending pings at once, whatever their rate.
+        long delayNanos = liveness.responsive() ? maxDelayNanos : MAX_DETECTION_DELAY_NANOS;
+        if (liveness.expiryNanos() > nowNanos + delayNanos) {
             liveness = new CachedLiveness(
-                    delegate.isResponsive(node),
-                    simulation.getNanoTime() + simulation.getRandom().nextLong(MAX_DETECTION_DELAY_NANOS));
+                    liveness.responsive(), nowNanos + simulation.getRandom().nextLong(delayNanos));
             livenessByNode.put(node, liveness);
         }
         return liveness.responsive();

@@ -61,10 +61,11 @@ final class HeartbeatHandler extends ChannelDuplexHandler {
 
     /** Pings often enough to detect that no frame has arrived for {@code timeout}, which counts from when the first answer is due. */
     void startMonitoring(Duration timeout) {
-        monitored = true;
         intervalNanos = Math.clamp(timeout.toNanos() / HEARTBEATS_PER_TIMEOUT, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
         timeoutNanos = timeout.toNanos();
-        graceNanos = roundTripNanos + intervalNanos;
+        // The round trip is that of the handshake, which can take a second in a new process, so it counts only once.
+        graceNanos = monitored ? graceNanos : roundTripNanos + intervalNanos;
+        monitored = true;
         unansweredNanos = 0;
         cancelTimer();
         scheduleCheck();
