@@ -166,7 +166,7 @@ public class VectorBenchmark {
             var pendingBuilds = fixture.metrics.get("tidemark.search.vectors.pending.builds").gauge();
             long seqNo = vectorCount;
             SplittableRandom random = new SplittableRandom(1);
-            for (int round = 0; round < 6; round++) {
+            for (int round = 0; round < Integer.getInteger("rounds", 6); round++) {
                 // Rewriting documents unchanged adds deletions and a memory segment, and keeps the true neighbors.
                 List<DocumentRecord> writes = new ArrayList<>();
                 while (writes.size() < 1000) {

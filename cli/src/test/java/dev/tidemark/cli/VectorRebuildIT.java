@@ -3,10 +3,10 @@ package dev.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.config.Role;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -41,8 +41,13 @@ class VectorRebuildIT {
 
     @Test
     void searchesAddedFieldsAfterUpdatesAndARestart() throws IOException {
-        try (TestCluster started =
-                TestCluster.start("vector-rebuild", LocalClusterSpec.builder().regionCount(1))) {
+        try (TestCluster started = TestCluster.start(
+                "vector-rebuild",
+                LocalClusterSpec.builder()
+                        .regionCount(1)
+                        .replicaCount(0)
+                        .indexNodeCount(1)
+                        .javaOptions("-ea", "-XX:TieredStopAtLevel=1"))) {
             cluster = started;
             cluster.createIndex(
                     "items", replaceQuotes("{'settings': {'number_of_shards': 1}, 'mappings': {'dynamic': false}}"));
@@ -67,7 +72,7 @@ class VectorRebuildIT {
             assertUpdatedRankings();
             JsonNode expectedHits = sendQuery("_search", FEATURE).get("hits");
 
-            Set<String> nodes = cluster.getProcesses().getEndpoints().nodes().keySet();
+            List<String> nodes = cluster.getProcesses().getTopology().listNodes(TestCluster.HOME, Role.INDEX);
             nodes.forEach(cluster.getProcesses()::killNode);
             nodes.forEach(node -> cluster.getProcesses().startNode(node, false));
             assertUpdatedRankings();

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -60,7 +61,8 @@ class VectorSearchTest {
      'price': {'type': 'long'}, 'embedding': {'type': 'knn_vector', 'dimension': %d, 'space_type': '%s'}}}}""".formatted(DIMENSION, space),
                 IntStream.range(0, documentCount).mapToObj(this::createPut).toList(),
                 1,
-                Map.of());
+                // The smallest heap for builds holds a graph of 37,000 vectors.
+                Map.of("search.cache_ratio", "0"));
     }
 
     private static double computeDotProduct(List<Double> left, List<Double> right) {
@@ -135,9 +137,9 @@ class VectorSearchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cosinesimil", "innerproduct"})
-    void keepsTheRecallWhileAndAfterGraphsAreBuilt(String space) throws IOException {
-        try (SearchFixture fixture = createFixture(space, 30_000)) {
+    @CsvSource({"cosinesimil, 30000", "innerproduct, 64000"})
+    void keepsTheRecallWhileAndAfterGraphsAreBuilt(String space, int documentCount) throws IOException {
+        try (SearchFixture fixture = createFixture(space, documentCount)) {
             assertRecall(fixture, space, 2, 0.9);
             Awaitility.await()
                     .atMost(Duration.ofMinutes(2))

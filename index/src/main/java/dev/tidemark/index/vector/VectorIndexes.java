@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -113,11 +114,14 @@ public final class VectorIndexes implements AutoCloseable {
             return null;
         }
         Key key = new Key(segment, field.getName());
-        Entry entry = entries.computeIfAbsent(key, _ -> tryStartBuild(key, shard, state, field));
+        Entry entry = entries.computeIfAbsent(key, _ -> tryCreateEntry(key, shard, state, field));
+        if (entry != null && entry.index == null && entry.started.compareAndSet(false, true)) {
+            entry.submitBuild(quantizer, () -> entry.quantizeVectors(state, field));
+        }
         return entry == null ? null : entry.index;
     }
 
-    private @Nullable Entry tryStartBuild(Key key, ShardId shard, SegmentState state, VectorMapping field) {
+    private @Nullable Entry tryCreateEntry(Key key, ShardId shard, SegmentState state, VectorMapping field) {
         long byteCount =
                 key.segment().maxDoc() * (QuantizedVectors.computeRowBytes(field) + VectorGraph.BYTES_PER_NODE);
         if (usedBytes.addAndGet(byteCount) > limits.maxBytes()) {
@@ -130,7 +134,6 @@ public final class VectorIndexes implements AutoCloseable {
             entry.freeMemory();
             usedBytes.addAndGet(-byteCount);
         });
-        entry.submitBuild(quantizer, () -> entry.quantizeVectors(state, field));
         return entry;
     }
 
@@ -151,6 +154,7 @@ public final class VectorIndexes implements AutoCloseable {
     private final class Entry {
         private final ShardId shard;
         private final Arena arena = Arena.ofShared();
+        private final AtomicBoolean started = new AtomicBoolean();
         private volatile @Nullable VectorIndex index;
 
         Entry(ShardId shard) {
@@ -183,7 +187,11 @@ public final class VectorIndexes implements AutoCloseable {
 
         void quantizeVectors(SegmentState state, VectorMapping field) throws IOException {
             try (Closeable files = state.tryAcquireFiles()) {
-                if (files != null) {
+                if (files == null) {
+                    // The update files of that tick can close before the segment does. The next search passes a newer
+                    // state.
+                    started.set(false);
+                } else {
                     QuantizedVectors vectors =
                             new QuantizedVectors(state.getContent().getReader(), field, arena);
                     index = new VectorIndex(vectors, List.of());
