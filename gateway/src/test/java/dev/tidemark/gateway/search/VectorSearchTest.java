@@ -26,7 +26,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Compares {@code knn} with brute force. */
 class VectorSearchTest {
-    private static final int DIMENSION = 12;
     private static final int CLUSTER_COUNT = 5;
     private static final int NEIGHBOR_COUNT = 10;
 
@@ -36,9 +35,10 @@ class VectorSearchTest {
     private final Random random = new Random(1);
     private final Map<Integer, Listing> listings = new HashMap<>();
     private long seqNo;
+    private int dimension = 12;
 
     private List<Double> createVector(int cluster) {
-        return IntStream.range(0, DIMENSION)
+        return IntStream.range(0, dimension)
                 .mapToObj(i -> Math.rint(1000 * random.nextGaussian()) / 1024 + (i == cluster ? 6 : 0))
                 .toList();
     }
@@ -58,22 +58,22 @@ class VectorSearchTest {
         return new SearchFixture(
                 """
     {'settings': {'number_of_shards': 1, 'index.knn': true}, 'mappings': {'properties': {'cluster': {'type': 'long'},
-     'price': {'type': 'long'}, 'embedding': {'type': 'knn_vector', 'dimension': %d, 'space_type': '%s'}}}}""".formatted(DIMENSION, space),
+     'price': {'type': 'long'}, 'embedding': {'type': 'knn_vector', 'dimension': %d, 'space_type': '%s'}}}}""".formatted(dimension, space),
                 IntStream.range(0, documentCount).mapToObj(this::createPut).toList(),
                 1,
                 // The smallest heap for builds holds a graph of 37,000 vectors.
                 Map.of("search.cache_ratio", "0"));
     }
 
-    private static double computeDotProduct(List<Double> left, List<Double> right) {
+    private double computeDotProduct(List<Double> left, List<Double> right) {
         double sum = 0;
-        for (int i = 0; i < DIMENSION; i++) {
+        for (int i = 0; i < dimension; i++) {
             sum += left.get(i) * right.get(i);
         }
         return sum;
     }
 
-    private static double computeScore(String space, List<Double> left, List<Double> right) {
+    private double computeScore(String space, List<Double> left, List<Double> right) {
         double product = computeDotProduct(left, right);
         return switch (space) {
             case "l2" -> 1 / (1 + computeDotProduct(left, left) + computeDotProduct(right, right) - 2 * product);
@@ -131,7 +131,7 @@ class VectorSearchTest {
     @ParameterizedTest
     @ValueSource(strings = {"l2", "cosinesimil", "innerproduct"})
     void scansSmallSegmentsExactly(String space) throws IOException {
-        try (SearchFixture fixture = createFixture(space, 1500)) {
+        try (SearchFixture fixture = createFixture(space, 1000)) {
             assertRecall(fixture, space, 8, 1);
         }
     }
@@ -141,13 +141,7 @@ class VectorSearchTest {
     void keepsTheRecallWhileAndAfterGraphsAreBuilt(String space, int documentCount) throws IOException {
         try (SearchFixture fixture = createFixture(space, documentCount)) {
             assertRecall(fixture, space, 2, 0.9);
-            Awaitility.await()
-                    .atMost(Duration.ofMinutes(2))
-                    .until(() -> fixture.metrics
-                                    .get("tidemark.search.vectors.pending.builds")
-                                    .gauge()
-                                    .value()
-                            == 0);
+            awaitBuilds(fixture);
             assertRecall(fixture, space, 10, 0.95);
             assertThat(fixture.metrics
                             .get("tidemark.search.vectors.graph.searches")
@@ -156,6 +150,28 @@ class VectorSearchTest {
                     .isGreaterThan(20);
             assertThat(fixture.verifiedShards).as("failed builds").isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"l2", "innerproduct"})
+    void keepsTheRecallOfScansThatPruneBySigns(String space) throws IOException {
+        dimension = 200;
+        try (SearchFixture fixture = createFixture(space, 6000)) {
+            assertRecall(fixture, space, 1, 0.9);
+            awaitBuilds(fixture);
+            assertRecall(fixture, space, 8, 0.98);
+            assertThat(fixture.verifiedShards).as("failed builds").isEmpty();
+        }
+    }
+
+    private static void awaitBuilds(SearchFixture fixture) {
+        Awaitility.await()
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> fixture.metrics
+                                .get("tidemark.search.vectors.pending.builds")
+                                .gauge()
+                                .value()
+                        == 0);
     }
 
     private static SmallIndex createSmallIndex() throws IOException {

@@ -32,6 +32,9 @@ final class NeighborSearch {
     /** A scan of this many documents costs as much as one unit of a graph search's beam width. */
     private static final int SCANNED_DOCUMENTS_PER_BEAM_UNIT = 40;
 
+    /** The same for a scan that prunes. */
+    private static final int PRUNED_DOCUMENTS_PER_BEAM_UNIT = 300;
+
     /** Bounds the heap of a graph search. */
     private static final int MAX_BEAM_WIDTH = 1 << 15;
 
@@ -41,6 +44,7 @@ final class NeighborSearch {
     private final List<CachedSegment> segments;
     private final QueryPlans filter;
     private final long shardDocCount;
+    private final int candidateCount;
     private final NeighborQueue candidates;
     private final Workspace workspace = Workspace.getCurrent();
 
@@ -49,13 +53,17 @@ final class NeighborSearch {
         this.segments = segments;
         this.filter = filter;
         shardDocCount = segments.stream().mapToLong(CachedSegment::getMaxDoc).sum();
-        candidates = new NeighborQueue(request.neighborCount() * 3 / 2 + EXTRA_CANDIDATE_COUNT, false);
+        candidateCount = request.neighborCount() * 3 / 2 + EXTRA_CANDIDATE_COUNT;
+        candidates = new NeighborQueue(candidateCount, false);
     }
 
     void scanQuantizedVectors(CachedSegment segment, QuantizedVectors vectors) throws IOException {
         QuantizedVectors.Scorer scorer = vectors.createScorer(request.vector());
         float[] similarities = workspace.floats.acquireElement();
-        filter.visitMatches(segment, (docIds, count) -> {
+        filter.visitMatches(segment, (docIds, matchCount) -> {
+            int count = candidates.size() < candidateCount
+                    ? matchCount
+                    : scorer.retainCompetitive(docIds, matchCount, candidates.topScore());
             scorer.estimateSimilarities(docIds, count, similarities);
             for (int i = 0; i < count; i++) {
                 offerCandidate(segment, docIds[i], similarities[i]);
@@ -80,14 +88,15 @@ final class NeighborSearch {
     boolean trySearchGraphs(CachedSegment segment, VectorIndexes.VectorIndex index) throws IOException {
         QuantizedVectors.Scorer scorer = index.vectors().createScorer(request.vector());
         double selectivity = estimateSelectivity(segment);
+        int beamUnitCost =
+                index.vectors().prunesScans() ? PRUNED_DOCUMENTS_PER_BEAM_UNIT : SCANNED_DOCUMENTS_PER_BEAM_UNIT;
         List<ScoreDoc> matches = new ArrayList<>();
         for (VectorGraph graph : index.graphs()) {
             double share = (double) graph.getNodeCount() / shardDocCount;
             double expectedCount = Math.max(
                     2 * request.neighborCount() + EXTRA_CANDIDATE_COUNT, request.beamWidth() * Math.sqrt(share));
             double beamWidth = Math.ceil(expectedCount / selectivity);
-            if (beamWidth
-                    > Math.min(MAX_BEAM_WIDTH, selectivity * graph.getNodeCount() / SCANNED_DOCUMENTS_PER_BEAM_UNIT)) {
+            if (beamWidth > Math.min(MAX_BEAM_WIDTH, selectivity * graph.getNodeCount() / beamUnitCost)) {
                 return false;
             }
             List<ScoreDoc> graphMatches =

@@ -12,6 +12,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.VectorUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The vectors of one field in one segment, with one byte per dimension, outside the heap. A document's row has a bias, a scale and the codes of
@@ -28,13 +29,15 @@ public final class QuantizedVectors {
     private final float[] mean;
     private final long rowBytes;
     private final MemorySegment rows;
+    private final @Nullable SignCodes signCodes;
     private final int vectorCount;
 
     QuantizedVectors(LeafReader reader, VectorMapping field, Arena arena) throws IOException {
         this.field = field;
         mean = new float[field.getDimension()];
         vectorCount = computeMean(reader);
-        rowBytes = computeRowBytes(field);
+        rowBytes = (long) CODES_OFFSET + mean.length;
+        signCodes = mean.length < SignCodes.MIN_DIMENSION ? null : new SignCodes(mean.length, reader.maxDoc(), arena);
         rows = HugePages.allocateMemory(arena, rowBytes * reader.maxDoc());
         VectorReader vectors = new VectorReader(reader, field);
         Scorer encoder = new Scorer();
@@ -50,8 +53,13 @@ public final class QuantizedVectors {
         }
     }
 
-    static long computeRowBytes(VectorMapping field) {
-        return (long) CODES_OFFSET + field.getDimension();
+    static long computeBytesPerDocument(VectorMapping field) {
+        return SignCodes.computeRowBytes(field.getDimension()) + CODES_OFFSET + field.getDimension();
+    }
+
+    /** Returns whether {@link Scorer#retainCompetitive} can drop documents. */
+    public boolean prunesScans() {
+        return signCodes != null;
     }
 
     /** Fills {@link #mean}, and returns the number of vectors. */
@@ -92,6 +100,7 @@ public final class QuantizedVectors {
         private final byte[] codes = new byte[mean.length];
         private float targetBias;
         private float targetScale;
+        private SignCodes.@Nullable QueryBound bound;
 
         /** Keeps the compiler from removing the loads that prefetch rows. */
         @SuppressWarnings("UnusedVariable")
@@ -121,6 +130,18 @@ public final class QuantizedVectors {
             rows.set(JAVA_FLOAT_UNALIGNED, offset, targetBias);
             rows.set(JAVA_FLOAT_UNALIGNED, offset + SCALE_OFFSET, targetScale);
             MemorySegment.copy(targetCodes, 0, rows, JAVA_BYTE, offset + CODES_OFFSET, mean.length);
+            if (signCodes != null) {
+                signCodes.storeVector(docId, targetBias, targetScale, targetCodes);
+            }
+        }
+
+        /** Drops those of the first {@code count} {@code docIds} that very probably stay below {@code minSimilarity}, and returns how many remain. */
+        public int retainCompetitive(int[] docIds, int count, float minSimilarity) {
+            if (signCodes == null) {
+                return count;
+            }
+            bound = bound == null ? signCodes.new QueryBound(targetBias, targetScale, targetCodes) : bound;
+            return bound.retainCompetitive(docIds, count, minSimilarity);
         }
 
         void loadTarget(int docId) {

@@ -49,7 +49,7 @@ public final class VectorIndexes implements AutoCloseable {
      */
     public record Limits(long maxBytes, long buildHeapBytes, int minDocCount, int minGraphNodeCount) {
         public Limits(long maxBytes, long buildHeapBytes) {
-            this(maxBytes, buildHeapBytes, 2048, 16_384);
+            this(maxBytes, buildHeapBytes, 1024, 16_384);
         }
     }
 
@@ -123,7 +123,7 @@ public final class VectorIndexes implements AutoCloseable {
 
     private @Nullable Entry tryCreateEntry(Key key, ShardId shard, SegmentState state, VectorMapping field) {
         long byteCount =
-                key.segment().maxDoc() * (QuantizedVectors.computeRowBytes(field) + VectorGraph.BYTES_PER_NODE);
+                key.segment().maxDoc() * (QuantizedVectors.computeBytesPerDocument(field) + VectorGraph.BYTES_PER_NODE);
         if (usedBytes.addAndGet(byteCount) > limits.maxBytes()) {
             usedBytes.addAndGet(-byteCount);
             return null;
