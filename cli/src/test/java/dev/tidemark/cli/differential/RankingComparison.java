@@ -98,7 +98,9 @@ public final class RankingComparison {
         StringJoiner lines = new StringJoiner("\n", "", "\n");
         for (int i = 0; i < DOCUMENT_COUNT / 2; i++) {
             if (random.nextBoolean(10)) {
-                lines.add(createAction("delete", liveRanks.remove(random.nextInt(liveRanks.size()))));
+                Integer rank = random.pickElement(liveRanks);
+                liveRanks.removeIf(rank::equals);
+                lines.add(createAction("delete", rank));
             } else {
                 lines.add(createAction("update", random.pickElement(liveRanks)))
                         .add(random.pickOne(
