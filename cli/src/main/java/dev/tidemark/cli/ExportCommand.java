@@ -52,7 +52,8 @@ final class ExportCommand implements Callable<Integer> {
     UrlOption gateway;
 
     @ArgGroup(multiplicity = "1")
-    Source source;
+    @Nullable
+    Source sourceOptions;
 
     @Option(names = "--index", required = true, paramLabel = "NAME", description = "The index to export.")
     String indexName;
@@ -74,6 +75,7 @@ final class ExportCommand implements Callable<Integer> {
         if (Files.exists(outputFile)) {
             throw new IOException(outputFile + " already exists");
         }
+        Source source = Objects.requireNonNull(sourceOptions);
         PrintWriter messages = spec.commandLine().getOut();
         try (RestClient client = gateway.createClient()) {
             RestTarget target = gateway.openTarget(client);
