@@ -2,6 +2,7 @@
 
 2027-01-09. **Decision:** every source of rows is an ordinary matcher with ascending doc ids, and the cheapest one leads, per segment.
 **The target of 0.9 ms per marketplace search at 20 million listings is almost certainly missed.** That size was not measured here, but one shard of 3 million already costs about half of the target or more.
+[large-shard-costs.md](large-shard-costs.md) has later changes, and figures for 6.7 million.
 
 ## The design
 

@@ -49,7 +49,8 @@ final class SearchNode {
     ShardSearchResponse executeSearch(ShardSearchRequest request, List<ShardView> views, SearchDeadline deadline, FetchBudget budget) {
         List<Segment> segments = Segment.listSegments(views, cache, (_, failure) -> failure.printStackTrace());
         try (var _ = cache.openLease()) {
-            return new NodeSearch(request, views, segments, ShardBenchmark.LIMITS, deadline, budget, aggregationCache).executeSearch();
+            return new NodeSearch(request, ParsedSearch.parseRequest(request, views.getFirst().getLayout(), ShardBenchmark.LIMITS),
+                    views, segments, ShardBenchmark.LIMITS, deadline, budget, aggregationCache).executeSearch();
         }
     }
 }

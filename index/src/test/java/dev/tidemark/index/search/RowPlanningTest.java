@@ -75,6 +75,34 @@ class RowPlanningTest {
         }
     }
 
+    @Test
+    void estimatesTwoRangesOfAFieldAsTheirIntersection(@TempDir Path directory) throws IOException {
+        try (ReplicaFixture replica = createReplica(directory);
+                ShardView view = replica.openView();
+                CopyLeases.Lease _ = replica.cache.openLease()) {
+            forcePaths(replica, List.of("views"));
+            CachedSegment segment = RandomShards.listSegments(List.of(view), replica.cache)
+                    .getFirst()
+                    .data();
+            DocRange range = DocRange.ofSegment(segment);
+            Workspace.getCurrent().startSearch(() -> {}, _ -> {});
+            QueryPlanner planner = new QueryPlanner(new LiveSearcher(view.getSearcher(), segment.getShard(), () -> {}));
+            NumericRange intersection = new NumericRange("views", 30, 40);
+            Plan both = planner.createPlan(
+                    HitSearch.addFilter(
+                            new ColumnQuery(new NumericRange("views", 1, 40), false),
+                            new ColumnQuery(new NumericRange("views", 30, 2000), false)),
+                    false);
+            Matcher expected = Objects.requireNonNull(planner.createPlan(new ColumnQuery(intersection, false), false)
+                    .openMatcher(range, range.end(), 0));
+
+            Matcher actual = Objects.requireNonNull(both.openMatcher(range, range.end(), 0));
+
+            assertThat(actual.findRequiredRange("views")).isEqualTo(intersection);
+            assertThat(actual.estimateMatchCount(range)).isEqualTo(expected.estimateMatchCount(range));
+        }
+    }
+
     private ReplicaFixture createReplica(Path directory) throws IOException {
         ReplicaFixture replica =
                 new ReplicaFixture(directory, listings.layout, new AccessPathManager.Limits(1 << 30, 1 << 30, 1));

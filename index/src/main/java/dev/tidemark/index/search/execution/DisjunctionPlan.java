@@ -59,7 +59,8 @@ final class DisjunctionPlan extends Plan {
         double[] minScores = new double[clauses.size()];
         double[] leadMinScores = minScore > 0 ? distributeMinScore(range, minScore, minScores) : minScores;
         if (minClauseCount == 1) {
-            return DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, leadMinScores));
+            return addRequiredFilters(
+                    DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, leadMinScores)), range, minScores);
         }
         if (workspace.repeatedOpeningDepth == MAX_REPEATED_OPENING_DEPTH) {
             List<Matcher> counted = openClauses(range, leadCost, minScores);
@@ -70,6 +71,18 @@ final class DisjunctionPlan extends Plan {
         workspace.repeatedOpeningDepth++;
         Matcher matcher = createMatcherWithLead(range, leadCost, minScores, leadMinScores);
         workspace.repeatedOpeningDepth--;
+        return matcher;
+    }
+
+    /** A clause with a constant score is required once the sum of the others cannot compete, and may lead more cheaply than {@code union}. */
+    private @Nullable Matcher addRequiredFilters(@Nullable Matcher union, DocRange range, double[] minScores)
+            throws IOException {
+        Matcher matcher = union;
+        for (int i = 0; tieBreaker == 1 && i < minScores.length && matcher != null; i++) {
+            if (minScores[i] > 0 && clauses.get(i).hasConstantScore()) {
+                matcher = clauses.get(i).filterMatcher(matcher, range, 0);
+            }
+        }
         return matcher;
     }
 
