@@ -22,6 +22,6 @@ None of the rejected forms was built, so these are arguments. No speed was measu
 | Scores under `positive_score_impact: false` | **A wrong guess:** that the pivot is inverted with the value. OpenSearch inverts only the value. | Fixed |
 | Lower counts in OpenSearch's `terms` buckets, on one shard | They agreed with a `shard_size` of 1,000 | The generator sets it |
 | `script` as a bare string | OpenSearch refuses it in this query | Tidemark accepts it |
-| `min_score` of a boosted `script_score` with `size: 0` | OpenSearch matched fewer documents, as it would without the boost. It does that for `function_score` too. | The generator asks for one hit; that version has not been run yet |
+| `min_score` of a boosted `script_score` with `size: 0` | OpenSearch matched fewer documents, as it would without the boost. It does that for `function_score` too. | The generator asks for one hit. Then 960 searches on 4 seeds had no difference. |
 
 `top_hits` selects a bucket by a `range` query. On a `scaled_float`, rounding would move the upper bound 19.999… to 20, and the next bucket's documents into this one. So such a query has `_normalized`, which skips the rounding.
