@@ -102,6 +102,8 @@ class PostingsCorruptionTest {
             reads.add(() -> hashCursor(list.get().openCursor()));
             reads.add(() -> hashProbes(list.get().getDocIds(), docIds));
             reads.add(() -> hashProbes(list.get().getDocIds(), new int[] {docIds[docIds.length - 1], 0}));
+            int[] lastDocIds = Arrays.copyOfRange(docIds, docIds.length * 2 / 3, docIds.length);
+            reads.add(() -> hashRanks(list.get().getDocIds(), lastDocIds));
             reads.add(() -> hashBlocks(list.get()));
             reads.add(() -> hashBatch(list.get(), docIds));
             reads.add(() -> {
@@ -136,6 +138,14 @@ class PostingsCorruptionTest {
         int[] indexes = new int[docIds.length];
         list.findIndexes(docIds, docIds.length, 0, DOC_COUNT - 1, indexes);
         return Arrays.hashCode(indexes);
+    }
+
+    private static long hashRanks(DocIdList list, int[] docIds) throws IOException {
+        long hash = 0;
+        for (int docId : docIds) {
+            hash = hash * 31 + list.countPostingsBefore(docId);
+        }
+        return hash;
     }
 
     private static long hashBatch(MappedPostings postings, int[] docIds) throws IOException {
