@@ -97,11 +97,6 @@ abstract sealed class BucketedDocIds implements DocIdList permits IntDocIds, Sho
         return memory.get(INT_LAYOUT, directoryOffset + (long) bucket * Integer.BYTES);
     }
 
-    /** Returns the start of the next bucket above that of {@code bucket}. Both entries must be verified. */
-    final long readBucketBounds(int bucket) {
-        return memory.get(MappedFile.LONG_LAYOUT, directoryOffset + (long) bucket * Integer.BYTES);
-    }
-
     /** As {@link #readBucketStart}, but it verifies the entry, and {@code bucket} may exceed the segment. */
     final int readClampedBucketStart(int bucket) throws IOException {
         int clampedBucket = Math.min(bucket, bucketCount);

@@ -64,32 +64,23 @@ final class ShortDocIds extends BucketedDocIds {
 
     @Override
     void findVerifiedIndexes(int[] docIds, int count, int[] indexes) {
-        int excessMask = 0;
+        // In a loop of their own, more of the directory's cache misses overlap.
+        for (int i = 0; i < count; i++) {
+            indexes[i] = readBucketStart(docIds[i] >>> shift);
+        }
         for (int i = 0; i < count; i++) {
             int docId = docIds[i];
-            long bounds = readBucketBounds(docId >>> shift);
-            int start = (int) bounds;
-            int length = (int) (bounds >>> Integer.SIZE) - start;
+            int start = indexes[i];
+            int end = readBucketStart((docId >>> shift) + 1);
+            while (end - start > LANE_COUNT) {
+                int middle = (start + end) >>> 1;
+                boolean precedesMiddle = (char) docId < readLowBits(middle);
+                start = precedesMiddle ? start : middle;
+                end = precedesMiddle ? middle : end;
+            }
             int lane = findLane(start, docId);
             // A lane past the bucket gives -1, without a branch.
-            indexes[i] = (start + lane) | ((length - 1 - lane) >> (Integer.SIZE - 1));
-            excessMask |= LANE_COUNT - length;
-        }
-        if (excessMask < 0) {
-            searchLongBuckets(docIds, count, indexes);
-        }
-    }
-
-    /** Corrects the {@code indexes} of the doc ids whose bucket is longer than a vector, and that the first vector lacks. */
-    private void searchLongBuckets(int[] docIds, int count, int[] indexes) {
-        for (int i = 0; i < count; i++) {
-            int docId = docIds[i];
-            if (indexes[i] >= 0 && readLowBits(indexes[i]) != (char) docId) {
-                int index = findCeilingIndex(docId >>> shift, docId);
-                indexes[i] = index < readBucketStart((docId >>> shift) + 1) && readLowBits(index) == (char) docId
-                        ? index
-                        : -1;
-            }
+            indexes[i] = (start + lane) | ((end - 1 - start - lane) >> (Integer.SIZE - 1));
         }
     }
 

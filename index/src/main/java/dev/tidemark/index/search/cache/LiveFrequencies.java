@@ -3,7 +3,6 @@ package dev.tidemark.index.search.cache;
 import dev.tidemark.index.postings.BitmapDocIds;
 import dev.tidemark.index.postings.DocIdList;
 import dev.tidemark.index.postings.MappedPostings;
-import dev.tidemark.index.postings.ProbeFilter;
 import dev.tidemark.index.segment.SegmentState;
 import java.io.IOException;
 import java.util.Arrays;
@@ -143,20 +142,9 @@ final class LiveFrequencies {
         }
 
         @Override
-        public int countMatches(int[] docIds, int docCount) throws IOException {
+        public int countMatches(int[] docIds, int count) throws IOException {
             int[] indexes = INDEXES.get();
-            int count = docCount;
-            if (postings.getDocFreq() <= Math.min(2 * docCount, ProbeFilter.MAX_POSTING_COUNT)) {
-                ProbeFilter filter = ProbeFilter.getCurrent();
-                filter.markPostings(postings.getDocIds(), 0, postings.getDocFreq(), 0);
-                count = filter.selectMarked(docIds, docCount, indexes);
-                for (int i = 0; i < count; i++) {
-                    docIds[i] = docIds[indexes[i]];
-                }
-            }
-            if (count > 0) {
-                postings.getDocIds().findIndexes(docIds, count, 0, maxDoc - 1, indexes);
-            }
+            postings.getDocIds().findIndexes(docIds, count, 0, maxDoc - 1, indexes);
             int matchCount = 0;
             for (int i = 0; i < count; i++) {
                 matchCount += ~indexes[i] >>> (Integer.SIZE - 1);

@@ -10,7 +10,7 @@ final class ConjunctionMatcher extends Matcher {
      * If the lead has a match among each so many documents, clauses are intersected 64 documents at a time. A batch at this
      * spacing must fit in a {@link WindowBitSet}.
      */
-    private static final int MAX_DENSE_SPACING = 64;
+    private static final int MAX_DENSE_SPACING = 120;
 
     /** By ascending {@link #getTestRank}. Clauses on the same rows are one {@link RowMatcher}. */
     private final Matcher[] clauses;

@@ -3,7 +3,6 @@ package dev.tidemark.index.search.execution;
 import dev.tidemark.index.postings.BitmapDocIds;
 import dev.tidemark.index.postings.DocIdList;
 import dev.tidemark.index.postings.MappedPostings;
-import dev.tidemark.index.postings.ProbeFilter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -11,14 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The mapped postings of a term. When it leads, it omits those that score below a minimum. */
 final class TermMatcher extends Matcher {
-    /** Searching a batch for one posting costs as much as testing this many doc ids with a {@link ProbeFilter}. */
-    private static final int FILTER_TESTS_PER_SEARCH = 16;
-
-    /** Marking this many postings in a {@link ProbeFilter} costs about as much as the probe that it saves. */
-    private static final double MARKED_POSTINGS_PER_PROBE = 3;
-
-    /** The same for documents that are scored. Most of them may have the term, and are then probed anyway. */
-    private static final double MARKED_POSTINGS_PER_SCORED_PROBE = 0.5;
+    /** Searching a batch for one posting costs as much as this many probes of the list. */
+    private static final int PROBES_PER_SEARCH = 4;
 
     /** Locating a smaller batch in the list costs more than it can save. */
     private static final int MIN_LOCATED_COUNT = 32;
@@ -138,7 +131,7 @@ final class TermMatcher extends Matcher {
         }
         int[] indexes = workspace.ints.acquireElement();
         int[] batchIndexes = workspace.ints.acquireElement();
-        int matchCount = tryScanPostings(docIds, count, MARKED_POSTINGS_PER_PROBE, batchIndexes, indexes);
+        int matchCount = trySearchBatch(docIds, count, batchIndexes, indexes);
         for (int i = 0; i < matchCount; i++) {
             docIds[i] = docIds[batchIndexes[i]];
         }
@@ -159,7 +152,7 @@ final class TermMatcher extends Matcher {
         }
         int[] indexes = workspace.ints.acquireElement();
         int[] batchIndexes = workspace.ints.acquireElement();
-        int matchCount = tryScanPostings(docIds, count, MARKED_POSTINGS_PER_PROBE, batchIndexes, indexes);
+        int matchCount = trySearchBatch(docIds, count, batchIndexes, indexes);
         for (int i = 0; i < matchCount; i++) {
             matchCounts[batchIndexes[i]]++;
         }
@@ -182,7 +175,7 @@ final class TermMatcher extends Matcher {
 
     /** Writes the index in the batch and the index in the list of each document that has the term; returns their number. */
     int findPostings(int[] docIds, int count, int[] batchIndexes, int[] postingIndexes) throws IOException {
-        int matchCount = tryScanPostings(docIds, count, MARKED_POSTINGS_PER_SCORED_PROBE, batchIndexes, postingIndexes);
+        int matchCount = trySearchBatch(docIds, count, batchIndexes, postingIndexes);
         if (matchCount >= 0) {
             return matchCount;
         }
@@ -194,27 +187,19 @@ final class TermMatcher extends Matcher {
         postings.getDocIds().findIndexes(docIds, count, docIds[0], docIds[count - 1], postingIndexes);
     }
 
-    /** As {@link #findPostings}, but returns -1 if the batch spans over {@code maxPostingRatio} postings for each of its doc ids. */
-    private int tryScanPostings(
-            int[] docIds, int count, double maxPostingRatio, int[] batchIndexes, int[] postingIndexes)
-            throws IOException {
-        if (count < MIN_LOCATED_COUNT
-                || postings.estimatePostingCount(docIds[count - 1] - docIds[0]) > maxPostingRatio * count) {
+    /** As {@link #findPostings}, but returns -1 if probing the list is cheaper. */
+    private int trySearchBatch(int[] docIds, int count, int[] batchIndexes, int[] postingIndexes) throws IOException {
+        if (count < MIN_LOCATED_COUNT || postings.estimatePostingCount(docIds[count - 1] - docIds[0]) > count) {
             return -1;
         }
         int fromIndex = findIndex(docIds[0]);
         int postingCount = findIndex(docIds[count - 1] + 1) - fromIndex;
-        if (postingCount > maxPostingRatio * count) {
+        if (postingCount > count / PROBES_PER_SEARCH) {
             return -1;
         }
-        if (postingCount <= count / FILTER_TESTS_PER_SEARCH) {
-            return postingCount == 0
-                    ? 0
-                    : searchBatch(fromIndex, postingCount, docIds, count, batchIndexes, postingIndexes);
-        }
-        ProbeFilter filter = ProbeFilter.getCurrent();
-        filter.markPostings(postings.getDocIds(), fromIndex, postingCount, docIds[0]);
-        return filter.findPostings(postings.getDocIds(), docIds, count, batchIndexes, postingIndexes);
+        return postingCount == 0
+                ? 0
+                : searchBatch(fromIndex, postingCount, docIds, count, batchIndexes, postingIndexes);
     }
 
     /** The binary searches advance together, so that none waits for its previous step. */
