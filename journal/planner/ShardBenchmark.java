@@ -35,7 +35,7 @@ public final class ShardBenchmark {
     static final ListingGenerator LISTINGS = new ListingGenerator(7, LISTING_COUNT);
     static final SearchLimits LIMITS = SearchLimits.readLimits(Settings.DEFAULTS);
     static final Layout LAYOUT = Layouts.parseLayout(
-            Json.MAPPER.readTree(new ListingIndex("listings").createIndexRequest(SHARD_COUNT, 0, Map.of()).body()), null, Settings.DEFAULTS);
+            Json.MAPPER.readTree(new ListingIndex("listings").createIndexRequest(Integer.getInteger("indexShardCount", SHARD_COUNT), 0, Map.of()).body()), null, Settings.DEFAULTS);
     static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     record Request(String className, byte[] body) {}
