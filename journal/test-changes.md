@@ -696,13 +696,11 @@ A further independent model read these changes since `e793b852`, and ran nothing
 | `RandomShards`, and the memory assertions of `ExecutorEquivalenceTest` | As strict: the limit, use and release are asserted for the one remaining budget. |
 | `ShardEquivalenceTest`, `ExhaustiveSearch` | New coverage. The rule for `brand` serves the assertion that every access method is used, and relaxes no comparison. **Metrics omit the sum,** which a tolerance would allow comparing. Expected sources and buckets come from the product's executor without access paths. |
 
-## With bug 540, not yet read by a second reader
+## With bug 540
 
 Three tests of `RebuildTest` whose rebuild hides a field send two more reports, because that cutover now has two steps. Their assertions are unchanged, and one is added.
 
 ## Changes of a definition without a rebuild
-
-These await a second reader.
 
 | test | change |
 | --- | --- |
@@ -728,3 +726,22 @@ no low bulk and no refused write. **Its limit of 50 ms applies from the fifth se
 | --- | --- |
 | `SimulatedReadRegion`, and the simulation's `ObservedEndpoint` | `isReachable` had detected a pause at least as early as `isResponsive`. It now takes up to ten times as long, as in the transport. That changes the schedule of every seed. |
 | `RegionReadTest.sendsNoCallToAnUnresponsiveNode` | One read now precedes the pause, because an idle gateway detects a pause only after 1.5 s. The limit is the same. A new test bounds the reads of an idle gateway at 80 ms. |
+
+## Second reading of the changes from bug 540 through sparse heartbeats
+
+An independent model read the five sections from "With bug 540" on, and the changes of existing tests from `25b704aa` to `fd6f0e5a`. It ran only the two loads of `FlowControlTest`, and printed each second.
+
+| test | verdict |
+| --- | --- |
+| `RebuildTest`, `SequencerTest` | As strict. `SequencerTest` still fails if no catalog lacks the index. |
+| The simulation and the audit | As strict. Only a consumer's state is exempt from the order of versions, and `OrderChecker` expects more of a catalog than before. |
+| `ShardMergePolicyTest` | As strict for the new rule. Not recorded above: the threshold of deletions rose from 22-28% to 29-34%, which the tests' 14% and 35% do not detect. |
+| `CompressedSourceFormatTest` | As strict, and a merge into the new format is added. |
+| `SimulatedReadRegion`, `ObservedEndpoint` | Stricter. |
+| `RegionReadTest.sendsNoCallToAnUnresponsiveNode` | **Weaker: the workload follows the product.** An idle gateway now calls a node that has been paused for 200 ms. The new test bounds that cost. |
+| `keepsPacedIncrementsNormalThatStartUnderTheInitialLimitOfALeader` | Stricter than the expected failure, but **weaker than the check that it wrapped, which would still fail.** Bulks take up to 1,874 ms in the third second, 1,867 in the fourth and 17 in the fifth. Nothing bounds the first five. |
+| `refusesAnOverloadOfIncrementsQuicklyWithoutHarmToOtherWrites` | New, and **loosened before its first commit:** from 600 to 1,000 ms, with a later window, a lower capacity and a lower floor of throughput. See below. |
+| `ShadowLeaderTest`, `HomeMoveTest`, `BackupTest`, `HttpSecurityTest` | Cases are added. The other changed tests and fixtures follow signatures, or only add to them. |
+
+**The overload test's limits hold only in its window,** seconds 24 to 26. In a run of 45 s, the slowest response of that window took 982 ms. Four later seconds exceeded 1,000 ms, with up to 1,981, and no later second's maximum was below 770 ms.
+The test therefore does not show a quick refusal, nor the manual's wait of about 0.25 s. It does show that the other flow is unharmed: no index operation was refused, and from second 18 on none took over 20 ms.

@@ -62,7 +62,7 @@ final class RecoverCommand implements Callable<Integer> {
 
     @Option(
             names = "--allow-missing-writes",
-            description = "Recovers although a region other than a former home does not answer.")
+            description = "Recovers although a region other than the backup's home does not answer.")
     boolean allowsMissingWrites;
 
     @Override
@@ -75,7 +75,8 @@ final class RecoverCommand implements Callable<Integer> {
                         "home holds no writes, so it is recovered or was never restored. If 'status' shows"
                                 + " a region in the state mismatch, run 'export', 'load' and 'reseed'");
             }
-            List<String> regions = listRegions(awaitRegions(target), RecoverCommand::hasMismatch);
+            String formerHome = backup.readCatalog().topology().homeRegion();
+            List<String> regions = listRegions(awaitRegions(target, formerHome), RecoverCommand::hasMismatch);
             if (regions.isEmpty()) {
                 getOutput().println("no reachable region holds a write that home lacks");
                 ResumeWritesCommand.releaseHold(target, getOutput());
@@ -125,20 +126,14 @@ final class RecoverCommand implements Callable<Integer> {
         return directory.resolve("index-" + indexNames.indexOf(name) + ".ndjson");
     }
 
-    /** Returns the replication status once each region has compared its history with home's. A former home is expected to be lost. */
-    private JsonNode awaitRegions(RestTarget target) throws IOException, InterruptedException {
-        List<String> formerHomes = fetchJson(target, "/_cluster/nodes")
-                .required("nodes")
-                .valueStream()
-                .filter(node -> node.path("spare_log_node").asBoolean(false))
-                .map(node -> node.required("region").asString())
-                .toList();
+    /** Returns the replication status once each region has compared its history with home's. Only {@code formerHome} is expected to be lost. */
+    private JsonNode awaitRegions(RestTarget target, String formerHome) throws IOException, InterruptedException {
         for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL_INTERVAL)) {
             JsonNode replication = awaitLeader(target);
             boolean timedOut = System.nanoTime() - startNanos > REGION_TIMEOUT.toNanos();
             List<String> unknownRegions =
                     listRegions(replication, region -> !hasMismatch(region) && !region.hasNonNull("lag_ms"));
-            boolean areFormerHomes = formerHomes.containsAll(unknownRegions)
+            boolean lacksOnlyFormerHome = unknownRegions.equals(List.of(formerHome))
                     && !unknownRegions.contains(replication.required("home").asString());
             // An export also reads the relays of a former home that has not reported yet.
             boolean exports =
@@ -146,7 +141,7 @@ final class RecoverCommand implements Callable<Integer> {
             if (unknownRegions.isEmpty()) {
                 return replication;
             }
-            if (areFormerHomes ? exports || timedOut : allowsMissingWrites && timedOut) {
+            if (lacksOnlyFormerHome ? exports || timedOut : allowsMissingWrites && timedOut) {
                 getOutput().println("continuing without a report of the regions " + unknownRegions);
                 return replication;
             }
