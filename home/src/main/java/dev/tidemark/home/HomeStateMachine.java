@@ -231,6 +231,11 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     }
 
     @Override
+    public Optional<Long> findOldestReadNanos() {
+        return store.findOldestReadNanos();
+    }
+
+    @Override
     public Optional<String> findIoError() {
         return store.findIoError();
     }

@@ -73,6 +73,11 @@ public interface ReplicatedStateMachine {
         return Optional.empty();
     }
 
+    /** As {@link #findOldestOperationNanos}, for the reads with which a leader resolves writes. */
+    default Optional<Long> findOldestReadNanos() {
+        return Optional.empty();
+    }
+
     /** Returns the I/O error that keeps the state from storing entries. Concurrent and non-blocking. */
     default Optional<String> findIoError() {
         return Optional.empty();

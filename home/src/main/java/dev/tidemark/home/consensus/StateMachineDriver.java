@@ -142,6 +142,10 @@ public final class StateMachineDriver {
         return stateMachine.findOldestOperationNanos();
     }
 
+    public Optional<Long> findOldestReadNanos() {
+        return stateMachine.findOldestReadNanos();
+    }
+
     public Optional<String> findIoError() {
         return stateMachine.findIoError();
     }

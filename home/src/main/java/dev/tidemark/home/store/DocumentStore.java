@@ -49,7 +49,8 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     private static final Pattern DATABASE_FILE_NAME = Pattern.compile("\\d+\\.sst|MANIFEST-\\d+");
 
     private final Path directory;
-    private final Map<Thread, Long> operationStartNanosByThread = new ConcurrentHashMap<>(1_024);
+    private final Map<Thread, Long> writeStartNanosByThread = new ConcurrentHashMap<>(1_024);
+    private final Map<Thread, Long> readStartNanosByThread = new ConcurrentHashMap<>(1_024);
     private final StoreOptions options;
     private final AppliedState emptyState;
     private final Consumer<String> corruptionListener;
@@ -125,7 +126,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     @Override
     public DocumentState readDocument(DocumentKey key, Predicate<DocumentState> needsSource) {
-        return runTimedOperation(database -> database.readDocument(key, needsSource));
+        return runTimedOperation(readStartNanosByThread, database -> database.readDocument(key, needsSource));
     }
 
     /** Returns the retained receipts, or empty if the store has none or is unusable. Counts as a call that changes the state. */
@@ -139,7 +140,13 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     /** Returns when the oldest running call of {@link #readDocument}, or of the {@link StoreWriter}, began. Does not block. */
     public Optional<Long> findOldestOperationNanos() {
-        return operationStartNanosByThread.values().stream().min(Long::compare);
+        return Stream.concat(writeStartNanosByThread.values().stream(), findOldestReadNanos().stream())
+                .min(Long::compare);
+    }
+
+    /** As {@link #findOldestOperationNanos}, for {@link #readDocument} alone. */
+    public Optional<Long> findOldestReadNanos() {
+        return readStartNanosByThread.values().stream().min(Long::compare);
     }
 
     /** Returns a non-empty prefix of the requested range, or empty if the state precedes {@code minimumSeqNo}. */
@@ -154,11 +161,11 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     /** May overlap other calls, but the state must not be reopened or replaced before the result is written. */
     EncodedUpdates encodeUpdates(List<StoreUpdate> updates) {
-        return runTimedOperation(database -> database.encodeUpdates(updates));
+        return runTimedOperation(writeStartNanosByThread, database -> database.encodeUpdates(updates));
     }
 
     void writeEncoded(EncodedUpdates updates) {
-        runTimedOperation(database -> {
+        runTimedOperation(writeStartNanosByThread, database -> {
             database.writeUpdates(state, updates);
             state = updates.state();
             return state;
@@ -167,7 +174,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     /** Counts as a call that changes the state. */
     void warmRowCache() {
-        runTimedOperation(database -> {
+        runTimedOperation(writeStartNanosByThread, database -> {
             database.warmRowCache();
             return true;
         });
@@ -191,14 +198,14 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     }
 
     public void startFlush() {
-        runTimedOperation(database -> {
+        runTimedOperation(writeStartNanosByThread, database -> {
             database.startFlush();
             return true;
         });
     }
 
     public void refreshDurablePosition() {
-        runTimedOperation(database -> durablePosition = database.readDurablePosition());
+        runTimedOperation(writeStartNanosByThread, database -> durablePosition = database.readDurablePosition());
     }
 
     /** Creates {@code checkpointDirectory} with the state at or after the last written update. */
@@ -308,12 +315,12 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         return directory.resolve(Long.toString(databaseNumber));
     }
 
-    private <T> T runTimedOperation(DatabaseOperation<T> operation) {
-        operationStartNanosByThread.put(Thread.currentThread(), System.nanoTime());
+    private <T> T runTimedOperation(Map<Thread, Long> startNanosByThread, DatabaseOperation<T> operation) {
+        startNanosByThread.put(Thread.currentThread(), System.nanoTime());
         try {
             return useDatabase(operation);
         } finally {
-            operationStartNanosByThread.remove(Thread.currentThread());
+            startNanosByThread.remove(Thread.currentThread());
         }
     }
 

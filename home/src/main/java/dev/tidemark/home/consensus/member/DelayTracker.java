@@ -15,15 +15,22 @@ final class DelayTracker {
 
     private static final int WINDOW_SLOT_COUNT = 31;
 
+    /** A batch waits for one sync, but for several consecutive reads. A limit on a disk's operations can slow only the reads. */
+    private static final int READS_PER_SYNC = 10;
+
     private final Backlog unsyncedEntries = new Backlog();
     private final Backlog unappliedEntries = new Backlog();
     private final Deque<ResourceDelays> window =
             new ArrayDeque<>(Collections.nCopies(WINDOW_SLOT_COUNT, ResourceDelays.NONE));
 
-    /** Adds a sample that was taken {@code wakeUpDelayNanos} late, and returns the delays. */
-    ResourceDelays recordSample(LogIndexes indexes, long wakeUpDelayNanos, long roundTripNanos, long nowNanos) {
+    /** Adds a sample that was taken {@code wakeUpDelayNanos} late, and returns the delays. {@code readAgeNanos} is the age of the oldest running read of the store. */
+    ResourceDelays recordSample(
+            LogIndexes indexes, long readAgeNanos, long wakeUpDelayNanos, long roundTripNanos, long nowNanos) {
         ResourceDelays sample = new ResourceDelays(
-                unsyncedEntries.pollAgeNanos(indexes.appended(), indexes.synced(), nowNanos) / 1_000,
+                Math.max(
+                                unsyncedEntries.pollAgeNanos(indexes.appended(), indexes.synced(), nowNanos),
+                                READS_PER_SYNC * readAgeNanos)
+                        / 1_000,
                 unappliedEntries.pollAgeNanos(indexes.committed(), indexes.applied(), nowNanos) / 1_000,
                 wakeUpDelayNanos / 1_000,
                 roundTripNanos / 1_000);

@@ -184,8 +184,11 @@ final class LeadershipMonitor implements AutoCloseable {
             long wakeUpDelayNanos = System.nanoTime() - dueNanos;
             LogIndexes indexes =
                     supervisor.findMember().map(RatisMember::readIndexes).orElse(LogIndexes.NONE);
+            long readAgeNanos = driver.findOldestReadNanos()
+                    .map(startNanos -> System.nanoTime() - startNanos)
+                    .orElse(0L);
             delays = delayTracker.recordSample(
-                    indexes, wakeUpDelayNanos, peerPoller.getMajorityRoundTripNanos(), System.nanoTime());
+                    indexes, readAgeNanos, wakeUpDelayNanos, peerPoller.getMajorityRoundTripNanos(), System.nanoTime());
             scheduleSample();
         });
     }
