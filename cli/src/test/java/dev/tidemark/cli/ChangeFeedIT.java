@@ -126,6 +126,26 @@ class ChangeFeedIT {
     }
 
     @Test
+    void expiresPositionsFromBeforeAnAliasMoved() throws IOException {
+        execute("PUT /blue", "{'aliases':{'live':{}}}");
+        cluster.createIndex("green", "");
+        String request = "GET /live/_changes?after_seq_no=";
+        JsonNode watermark = execute("GET /live/_count", "").at("/_replication/watermark");
+        execute("PUT /live/_doc/1?refresh=true", "{}");
+        assertThat(execute(request + watermark, "").required("changes")).hasSize(1);
+
+        execute(
+                "POST /_aliases",
+                "{'actions':[{'remove':{'index':'blue','alias':'live'}},{'add':{'index':'green','alias':'live'}}]}");
+        checkExpired(request + watermark);
+
+        watermark = execute("GET /live/_count", "").at("/_replication/watermark");
+        execute("PUT /live/_doc/2?refresh=true", "{}");
+        assertThat(execute(request + watermark, "").findValuesAsString("_id")).containsExactly("2");
+        assertThat(execute(request + 0, "").findValuesAsString("_id")).containsExactly("2");
+    }
+
+    @Test
     void printsDocumentsAndResumesAtTheCursorFile(@TempDir Path directory) throws IOException {
         cluster.createIndex("notes", "");
         execute("PUT /notes/_doc/1?refresh=true", "{'price':\n1.50}");

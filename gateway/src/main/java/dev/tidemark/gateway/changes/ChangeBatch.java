@@ -34,7 +34,7 @@ final class ChangeBatch {
     final long epochId;
 
     /** By index id: the {@code _source} filters with which the region served this batch. */
-    final Map<Long, SourceFilter> mappingFilters;
+    final Map<Long, List<SourceFilter>> mappingFilters;
 
     private final int recordCount;
     private final long[] seqNos;
@@ -47,7 +47,7 @@ final class ChangeBatch {
     private final int[] keyOffsets;
     private final int[] bodyOffsets;
 
-    ChangeBatch(Batch batch, long epochId, Map<Long, SourceFilter> mappingFilters) {
+    ChangeBatch(Batch batch, long epochId, Map<Long, List<SourceFilter>> mappingFilters) {
         this.epochId = epochId;
         this.mappingFilters = mappingFilters;
         List<LogRecord> records = batch.decodeRecords();

@@ -3,9 +3,9 @@ package dev.tidemark.gateway.changes;
 import dev.tidemark.channel.relay.BatchRequest;
 import dev.tidemark.channel.relay.BatchRequest.BatchPage;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.query.SourceFilter;
@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The batches that this gateway has fetched last. Consumers near each other share the fetch and the rendering. Thread-safe. */
@@ -92,9 +93,10 @@ final class ChangeCache {
         fetches.remove(key);
     }
 
-    private List<ChangeBatch> addBatches(BatchPage page, History history, Map<Long, SourceFilter> initialFilters) {
+    private List<ChangeBatch> addBatches(
+            BatchPage page, History history, Map<Long, List<SourceFilter>> initialFilters) {
         List<ChangeBatch> batches = new ArrayList<>();
-        Map<Long, SourceFilter> filters = initialFilters;
+        Map<Long, List<SourceFilter>> filters = initialFilters;
         for (Batch batch : page.batches()) {
             filters = batch.findCatalog().map(this::collectMappingFilters).orElse(filters);
             batches.add(new ChangeBatch(batch, history.findEpochId(batch.lastSeqNo()), filters));
@@ -116,15 +118,25 @@ final class ChangeCache {
         }
     }
 
-    private Map<Long, SourceFilter> collectMappingFilters(Catalog catalog) {
-        Map<Long, SourceFilter> filters = new HashMap<>();
+    private Map<Long, List<SourceFilter>> collectMappingFilters(Catalog catalog) {
+        Map<Long, List<SourceFilter>> filters = new HashMap<>();
         for (IndexMetadata index : catalog.indexes()) {
-            Layout layout = index.getActiveGeneration(context.node().region()).layout();
-            // This avoids compiling the analyzers of the many indexes that hide nothing.
-            if (layout.mappingsJson().contains("\"_source\"")) {
-                filters.put(index.id(), SourceFilter.createMappingFilter(Schema.of(layout)));
+            List<SourceFilter> indexFilters =
+                    listMappingFilters(index, context.node().region());
+            if (!indexFilters.isEmpty()) {
+                filters.put(index.id(), indexFilters);
             }
         }
         return filters;
+    }
+
+    /** Returns the {@code _source} filters of the generations that are active and pending in {@code region}. */
+    static List<SourceFilter> listMappingFilters(IndexMetadata index, String region) {
+        return Stream.concat(Stream.of(index.getActiveGeneration(region)), index.findPendingGeneration(region).stream())
+                .map(Generation::layout)
+                // This avoids compiling the analyzers of the many indexes that hide nothing.
+                .filter(layout -> layout.mappingsJson().contains("\"_source\""))
+                .map(layout -> SourceFilter.createMappingFilter(Schema.of(layout)))
+                .toList();
     }
 }

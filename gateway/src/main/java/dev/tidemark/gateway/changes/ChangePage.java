@@ -4,7 +4,6 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.read.ReadSession;
-import dev.tidemark.mapping.Schema;
 import dev.tidemark.query.JsonOutput;
 import dev.tidemark.query.SourceFilter;
 import java.time.Duration;
@@ -123,12 +122,11 @@ final class ChangePage {
     private List<SourceFilter> listFilters(ChangeBatch batch, IndexMetadata index) {
         String region = feed.context().node().region();
         return Stream.of(
-                        batch.mappingFilters.get(index.id()),
-                        SourceFilter.createMappingFilter(
-                                Schema.of(index.getActiveGeneration(region).layout())),
-                        SourceFilter.findPendingMappingFilter(index, region),
-                        query.source())
-                .filter(filter -> filter != null && filter.hasPatterns())
+                        batch.mappingFilters.getOrDefault(index.id(), List.of()),
+                        ChangeCache.listMappingFilters(index, region),
+                        List.of(query.source()))
+                .flatMap(List::stream)
+                .filter(SourceFilter::hasPatterns)
                 .distinct()
                 .toList();
     }

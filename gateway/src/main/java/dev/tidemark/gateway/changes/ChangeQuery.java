@@ -68,6 +68,14 @@ record ChangeQuery(
         }
         IndexMetadata index = catalog.getIndex(indexName);
         long seqNo = Objects.requireNonNullElse(afterSeqNo, watermark);
+        long aliasSeqNo = index.changes().getAliasSeqNo(indexName);
+        if (afterSeqNo != null
+                && seqNo > 0
+                && seqNo < aliasSeqNo
+                && !index.name().equals(indexName)) {
+            throw ChangeCursor.createExpiredError("the alias [" + indexName + "] has named the index [" + index.name()
+                    + "] only since seq_no " + aliasSeqNo + ", but [after_seq_no] is " + seqNo);
+        }
         return new ChangeCursor(index.getStartSeqNo(), seqNo == 0 ? index.id() : seqNo, 0);
     }
 }
