@@ -69,7 +69,8 @@ final class NodeLoad {
     NodeLoad(String name, long nowNanos) {
         this.name = name;
         lastSampleNanos = nowNanos;
-        overloadEndNanos = nowNanos;
+        // A caller may have read the clock before it created this object.
+        overloadEndNanos = nowNanos - Duration.ofDays(1).toNanos();
         lastAvailableNanos = nowNanos - MIN_RESTART_NANOS;
     }
 
