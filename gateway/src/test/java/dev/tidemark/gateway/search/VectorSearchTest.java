@@ -62,7 +62,7 @@ class VectorSearchTest {
                 IntStream.range(0, documentCount).mapToObj(this::createPut).toList(),
                 1,
                 // The smallest heap for builds holds a graph of 37,000 vectors.
-                Map.of("search.cache_ratio", "0"));
+                Map.of("search.cache_ratio", "0", "search.vector_cache_ratio", "0.25"));
     }
 
     private double computeDotProduct(List<Double> left, List<Double> right) {
