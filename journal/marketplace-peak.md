@@ -29,3 +29,9 @@ in 3 shards of 8.8 GB, with `--increment-rate`, so a fifth of the searches use `
 Four copies, their routing, and the tails of lag and latency with a disk per node do not fit on 32 cores. The cluster has home and one region, 250 ms and 200 Mbit/s apart.
 Home has 3 log nodes, 3 nodes with the other roles and one copy, and a generator. The region has 12 index nodes, 3 relays of 4 cores, 5 gateways and 4 generators. All others have 8 cores; 236 in all.
 Gateways and generators are oversized, because the tunnels carry about 3 GB/s of hits on their cores.
+
+## Question 3: do five regions hold 200,000 searches/s, through a rebuild and the leader's death?
+
+A region of 96 index cores does not hold its share of the marketplace mix, so this run uses the standard mix. What is unknown is whether home feeds four capped links at the full rate,
+and whether the promises hold at that size. Each remote region has 12 index nodes, 3 relays of 4 cores, 6 gateways and 4 generators. Home has 3 log nodes, 6 index nodes,
+3 nodes with a relay and a gateway, and 2 generators. All others have 8 cores: 114 machines and 864 cores, of which the generators have 144.
