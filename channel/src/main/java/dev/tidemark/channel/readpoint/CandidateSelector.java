@@ -133,6 +133,7 @@ final class CandidateSelector {
         boolean held = catalog.indexes().isEmpty();
         boolean partiallyHeld = false;
         boolean abstained = false;
+        boolean passesCutover = false;
         for (IndexMetadata index : catalog.indexes()) {
             Generation generation = index.getActiveGeneration(region);
             boolean switching = !isRestoredAfterPoint(index)
@@ -150,6 +151,7 @@ final class CandidateSelector {
             held |= vote == Vote.HOLDS && !shardVotes.contains(Vote.LOST);
             partiallyHeld |= vote == Vote.HOLDS || isRestoredAfterPoint(index);
             abstained |= vote == Vote.ABSTAINS;
+            passesCutover |= switching && vote == Vote.ABSTAINS;
         }
         // Deleting an index with a live replica keeps it fresh, and frees disk space that other indexes may lack.
         boolean deletesServedIndex = pointCatalog.stream()
@@ -163,7 +165,10 @@ final class CandidateSelector {
         if (held || (partiallyHeld && !abstained)) {
             return Vote.HOLDS;
         }
-        return deletesServedIndex ? Vote.DELETES_INDEX : Vote.ABSTAINS;
+        // After a gap in the log, the first known tick of a re-seed's history can be a later one than the deletion's.
+        boolean isLateTickOfReseed =
+                catalog.history().reseedSeqNo() > point.seqNo() && tick.seqNo() > tick.catalogSeqNo() + 1;
+        return deletesServedIndex && !(passesCutover && isLateTickOfReseed) ? Vote.DELETES_INDEX : Vote.ABSTAINS;
     }
 
     /** The backfill of a restored index can take hours, in which other indexes must stay fresh. So its shards begin as lost ones. */
