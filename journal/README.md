@@ -75,6 +75,20 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [search-cost](search-cost.md) | Fixed costs of a search, reused responses, and cost against data size |
 | [search-fixed-cost](search-fixed-cost.md) | The profile of moving a search, and what remains |
 | [cluster-cost](cluster-cost.md) | CPU per role of the new shard and attribute updates, beside 0.3.0 |
+| [marketplace-peak](marketplace-peak.md) | The regional and the whole peak on separate machines |
+| [search-queue](search-queue.md) | Starting search workers by the queued work |
+| [large-shard-costs](large-shard-costs.md) | Rows, sorts, facets and fixed costs on 6.7 million listings |
+| [text-matching](text-matching.md) | Vectorized unions, and the distance from the prototype |
+| [file-pages](file-pages.md) | The storage's share of a search; huge pages gained nothing |
+| [large-node](large-node.md) | One node with 30 million listings |
+| [leader-cost](leader-cost.md) | Resolving updates without the source |
+| [change-feed](change-feed.md) | The feed's cursor, decoding and hidden fields |
+| [definition-updates](definition-updates.md) | Synonyms and new fields without a rebuild |
+| [ranking](ranking.md) | Scripts and rank features as score functions |
+| [vector-search](vector-search.md) | Quantized vectors and graphs as a background cache |
+| [restore-in-another-region](restore-in-another-region.md) | A restore that keeps the cluster's identity |
+| [upgrade-test](upgrade-test.md) | An independent test of the upgrade, parity and zones |
+| [daily-work-test](daily-work-test.md) | An independent test of the feed, definitions, ranking and vectors |
 | [batch-executor](batch-executor.md) | One executor for all queries |
 | [cached-reader](cached-reader.md) | The rejected alternative: Lucene's scorers on the cache |
 | [cache-warming](cache-warming.md) | Filling the cache before a cutover |

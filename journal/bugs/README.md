@@ -360,7 +360,12 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [400](400-failed-write-ends-loss-detection.md) | fixed | wrong | A failed write ends the detection of lost writes, so no hold begins. | LostWriteDetectorTest |
 | [401](401-hold-returns-after-resume-writes.md) | fixed | stall | After `resume-writes` and before the re-seed, a power loss of home begins a new write hold. | ServedHistoryTest |
 | [406](406-refresh-succeeds-for-lost-write.md) | fixed | wrong | `refresh` succeeds for a write that a restore has lost. | RefreshWaitTest |
-| [410](410-new-paced-feed-is-throttled.md) | open | stall | A paced feed in large bulks that starts just before searches queue waits 10 s and gets 429. Increments that start under a new leader can stay at 500/s. | FlowControlTest |
+| [410](410-new-paced-feed-is-throttled.md) | fixed | stall | A paced feed in large bulks that starts just before searches queue waits 10 s and gets 429. Increments that start under a new leader can stay at 500/s. | FlowControlTest |
+| [541](541-reseed-forgets-new-log-nodes.md) | fixed | stall | A region never re-seeds from log nodes that its own history lacks. | `operator_restore_in_another_region` |
+| [560](560-invalid-script-without-matches.md) | fixed | promise | `_update_by_query` answers 200 to an invalid script if nothing matches. | ApiContractIT |
+| [680](680-new-node-counts-as-overloaded.md) | fixed | stall | A restarted gateway answers 429 without any load. | NodeLoadTest |
+| [681](681-reseed-passes-cutover-for-a-deletion.md) | open | stall | After a gap, a deletion moves the read point past a cutover to a lost shard, whose index then answers 503. Fixed for the re-seed that showed it; other gaps remain, by reading. | ClusterSimulationTest |
+| [682](682-slow-store-reads-keep-leader.md) | fixed | stall | A leader whose disk slows only its reads keeps leading: 6.8 s of lag, and 493,362 refused writes. | DelayTrackerTest |
 | [435](435-retained-snapshot-deletes-update-file.md) | fixed | stall | A retained snapshot deletes an update file of the reopened replica. | UpdateRecoveryTest |
 | [445](445-boolean-copy-keyed-by-cell.md) | fixed | wrong | A filter on a boolean misses hits once its grouped copy is built. | ShardEquivalenceTest |
 | [446](446-clauses-from-two-row-layouts.md) | fixed | wrong | A search tests one layout's bits in another layout's rows. | ShardEquivalenceTest |
@@ -374,7 +379,12 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [469](469-abandoned-log-begins-write-hold.md) | fixed | stall | One log node with an abandoned disk begins a write hold. | `homelog_newer_disk_after_rollback_loses_writes` |
 | [480](480-restore-resets-voting-sets.md) | fixed | stall | A restore with `--replace-topology` reset the voting sets of surviving regions. | BackupTest |
 | [500](500-spares-elect-second-leader.md) | fixed | stall | After a move of home, spare log nodes with older logs elect a second leader. | LogMembershipTest |
-| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes for ever; it is now fenced on contact. Remaining, and avoidable: its writes before the contact are lost. | LogMembershipTest |
+| [501](501-second-home-is-never-fenced.md) | fixed | loss | An old home that is restored from before a move while cut off takes writes, which are lost. | `homelog_old_home_restored_after_move` |
+| [540](540-hidden-field-outlasts-first-cutover.md) | fixed | leak | A region returns a newly hidden field for one replication lag after another's cutover. | RebuildTest |
+| [650](650-recover-skips-region-with-log-node.md) | fixed | loss | `recover` continues without a region that has a log node and the last writes. | `operator_recover_skips_region` |
+| [660](660-quantization-loses-neighbors.md) | open | wrong | Quantized vectors can miss almost every neighbor. They are now off by default. | None |
+| [661](661-position-outlasts-alias-move.md) | fixed | wrong | `_changes?after_seq_no` through a moved alias omits changes. | ChangeFeedIT |
+| [662](662-rollback-exposes-hidden-change.md) | fixed | leak | After a rollback, the change feed shows a hidden value to the role `read`. | ChangeCacheTest |
 | [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement could lower the watermark. | HomeFloorTest |
 
 ## Limits for which no fix is known
