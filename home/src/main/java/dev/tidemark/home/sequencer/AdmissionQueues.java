@@ -137,7 +137,7 @@ final class AdmissionQueues {
                 + backlog.getLongestWaitNanos(nanoTime) / 1_000_000 + " ms; retry with backoff");
         WriteResult result = WriteResult.ofFailure(refusal.toError());
         while (refusesWaitingRequests && backlog.getLongestWaitNanos(nanoTime) > maxWaitNanos) {
-            PendingRequest refused = getQueue(request.getPriority()).removeFirstRequest(request.getFlow());
+            PendingRequest refused = getQueue(request.getPriority()).removeOldestUnstartedRequest(request.getFlow());
             while (refused.getUntakenCount() > 0) {
                 onRefusal.accept(refused.takeItem(), result);
             }

@@ -124,9 +124,9 @@ final class PendingRequest {
         return operations.size() - takenCount;
     }
 
-    /** Returns how long the request has waited for its first quantum, or 0 if it has had one. */
-    long getInitialWaitNanos(long nanoTime) {
-        return takenCount == 0 && withdrawalCount == 0 ? nanoTime - arrivalNanos : 0;
+    /** Returns whether the request has had a quantum, in this attempt or an earlier one. */
+    boolean hasStarted() {
+        return takenCount > 0 || withdrawalCount > 0;
     }
 
     Item takeItem() {

@@ -5,13 +5,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
  * The requests that have operations left to prepare. Their flows get equal numbers of operations, so that one overloaded flow
  * delays no other. The requests of a flow are served round-robin, one quantum at a time, so that a small one does not wait for all of a large
- * one. Confined to the event loop.
+ * one. Those of an overloaded flow are served in FIFO order. Confined to the event loop.
  */
 final class RequestQueue {
     static final int MAX_QUANTUM_OPERATION_COUNT = 128;
@@ -37,7 +38,13 @@ final class RequestQueue {
         }
 
         long getLongestWaitNanos(long nanoTime) {
-            return requests.isEmpty() ? 0 : requests.getFirst().getInitialWaitNanos(nanoTime);
+            return findOldestUnstartedRequest()
+                    .map(request -> nanoTime - request.getArrivalNanos())
+                    .orElse(0L);
+        }
+
+        private Optional<PendingRequest> findOldestUnstartedRequest() {
+            return requests.stream().filter(request -> !request.hasStarted()).findFirst();
         }
     }
 
@@ -111,9 +118,9 @@ final class RequestQueue {
         }
     }
 
-    /** Removes and returns the next request of {@code flow}, which must have one. */
-    PendingRequest removeFirstRequest(FlowHistory flow) {
-        PendingRequest request = getBacklog(flow).requests.getFirst();
+    /** Removes and returns the oldest request of {@code flow} that has had no quantum. One must exist. */
+    PendingRequest removeOldestUnstartedRequest(FlowHistory flow) {
+        PendingRequest request = getBacklog(flow).findOldestUnstartedRequest().orElseThrow();
         removeRequest(request);
         return request;
     }
@@ -171,6 +178,10 @@ final class RequestQueue {
             }
             if (request.getUntakenCount() > 0) {
                 addRequest(request);
+                if (request.getFlow().isOverloaded(nanoTime)) {
+                    // A started request is not refused for its age, so it must not wait another round for each quantum.
+                    backlog.requests.addFirst(backlog.requests.removeLast());
+                }
             }
             if (backlog.turnOperationCount <= 0) {
                 backlog.turnOperationCount = Math.max(1, backlog.turnOperationCount + MAX_QUANTUM_OPERATION_COUNT);
