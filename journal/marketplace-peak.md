@@ -30,6 +30,30 @@ Four copies, their routing, and the tails of lag and latency with a disk per nod
 Home has 3 log nodes, 3 nodes with the other roles and one copy, and a generator. The region has 12 index nodes, 3 relays of 4 cores, 5 gateways and 4 generators. All others have 8 cores; 236 in all.
 Gateways and generators are oversized, because the tunnels carry about 3 GB/s of hits on their cores.
 
+**Answer, for `e984587d`: no. It saturates at about 30,000 searches/s, and holds 22,000.** These processors lacked AVX-512, unlike those of the first cluster, so the two cannot be compared.
+That commit predates compressed sources and earlier merges; a copy had 11 to 28 segment files. Each row is one run beside 30,000 writes/s. No check found a wrong answer; they covered 3% of the searches and 0.2% of the listings.
+
+| run | searches/s | search p50, p99, ms | remote lag p50, p99.9, maximum, ms | failed requests |
+| --- | --- | --- | --- | --- |
+| 36,000 offered, 40 s | 30,238 | 218, 6,423, mostly in the generator | 410, 684, 725 | 233,454 searches |
+| Steady, 60 s | 22,002 | 29, 77 | 221, 358, 416 | None |
+| The faults below, 215 s | 21,983 | 22, 66 | 234, 5,931, 6,849 | 493,362 writes |
+| A local rebuild from 3 to 6 shards, 300 s | 20,496 of 22,000 | 133, 504 | 356, 700, 832 | 452,236 searches |
+
+- **CPU.** At saturation the index machines were busy for 84.7 cores, or 2.8 ms per search with writes, merges and tunnels. One node's search threads took 620 µs per call, so 1.9 ms per search. One gateway's process took 350 µs.
+- **Steady stages** at p50, in ms: acknowledgement 17, tick 24, WAN 128, apply 26, read point 4, probe 17.
+- **The rebuild failed** after 3.5 minutes, because home's 24 GB disks could not hold both generations. The old one kept serving. A sampled remote shard was half built after three minutes, on 0.8 cores. The refusals began as its merges grew, by inference.
+
+| fault | maximum lag, ms |
+| --- | --- |
+| The leader's disk at 10 MiB/s and 200 operations/s | **6,849**, with all the refused writes; 2,023 and none after the [fix](bugs/682-slow-store-reads-keep-leader.md) |
+| The leader is killed; paused | 1,819; 1,737 |
+| An index node is paused; killed | 461; 453 |
+| A relay is killed; paused | 643; 758 |
+| 1% WAN loss, at an MTU of 60,000, which understates it | 655 |
+
+Two runs were refused for missing flags, which wasted about ten minutes of the two clusters. Try each exact command on one machine first.
+
 ## Question 3: do five regions hold 200,000 searches/s, through a rebuild and the leader's death?
 
 A region of 96 index cores does not hold its share of the marketplace mix, so this run uses the standard mix. What is unknown is whether home feeds four capped links at the full rate,
