@@ -40,6 +40,14 @@ record RecoveryPlanner(RegionSnapshot region, ShardId shard) {
         return region.findPeers(shard).values().stream().anyMatch(peer -> peer.getState() == State.FOLLOWING);
     }
 
+    /** Returns whether a live peer has not yet reported its replica, which may have commits. */
+    boolean hasUnreportedPeer() {
+        Map<String, ReplicaStatus> peers = region.findPeers(shard);
+        return region.listPlacedNodes(shard).stream()
+                .anyMatch(node ->
+                        !node.equals(region.getNode().name()) && region.isLive(node) && !peers.containsKey(node));
+    }
+
     /** Returns whether a peer has a commit so far past {@code seqNo} that copying it beats replaying. */
     boolean isCopyFasterThanReplay(long seqNo) {
         return region.findPeers(shard).values().stream()

@@ -351,7 +351,10 @@ final class ShardRecovery implements ShardApplier.Owner {
         }
         Commit prefetched = findPrefetchedCommit().orElse(null);
         boolean peerMayReturn = lastPeerNode != null && !region.isLive(lastPeerNode) && !region.isServed(shard);
-        boolean awaitsPeer = (planner.hasFollowingPeer() || peerMayReturn)
+        // A restarted peer opens a generation that does not serve only once its serving replicas are current.
+        boolean peerMayHaveCommit =
+                !region.isServed(shard) && getBackfillPriority() == 0 && planner.hasUnreportedPeer();
+        boolean awaitsPeer = (planner.hasFollowingPeer() || peerMayReturn || peerMayHaveCommit)
                 && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos();
         boolean runsBackfill =
                 region.getLatestSeqNo() >= resumeSeqNo && planner.isBackfillRunner(getBackfillPriority());
