@@ -59,3 +59,18 @@ Two runs were refused for missing flags, which wasted about ten minutes of the t
 A region of 96 index cores does not hold its share of the marketplace mix, so this run uses the standard mix. What is unknown is whether home feeds four capped links at the full rate,
 and whether the promises hold at that size. Each remote region has 12 index nodes, 3 relays of 4 cores, 6 gateways and 4 generators. Home has 3 log nodes, 6 index nodes,
 3 nodes with a relay and a gateway, and 2 generators. All others have 8 cores: 114 machines and 864 cores, of which the generators have 144.
+
+**Answer, for `ac2b5c74`: nearly, but the run does not count, and its report is lost.** We released the machines while `bench` still waited for the rebuild, before it had printed its report.
+So there are no percentiles of latency or lag, no check of each write's lag, and no final comparison. What follows is from the 18 generators' progress lines and the nodes' logs.
+
+| one run of ten minutes | |
+| --- | --- |
+| Saved writes/s | 30,030 |
+| Answered searches/s, of 200,000 | 197,525 |
+| Failed requests | About 12,100. One generator had 11,226, and its host withheld 3.6 of its 8 cores; another had 868. Their statuses are unknown. |
+| Violations of the checks that run with the load | 0 |
+| The highest `lag_ms` that a response reported | 1,302, when the leader was killed; otherwise under 900 |
+| Busy cores before the rebuild, with tunnels | Index 198, gateways and relays 93, log 6: 298 of the 720 that the nodes had |
+| A local rebuild with a new analyzer | No cutover after eight minutes. Two sampled shards were built in 353 and 393 s, and a sampled copy was still fetching files. |
+
+Next time, wait for the report itself, and not for a timeout.
