@@ -21,7 +21,7 @@
 
 ## Next, in order
 
-1. Fix [660](bugs/660-quantization-loses-neighbors.md), and turn graphs on again. Finish [681](bugs/681-reseed-passes-cutover-for-a-deletion.md) and model it. The fixes of 680 to 683 and the FIFO order of an overloaded flow have no second reader.
+1. Fix [684](bugs/684-replacement-appears-complete-too-early.md), which sometimes fails `ZonesIT`. Fix [660](bugs/660-quantization-loses-neighbors.md), and turn graphs on again. Finish [681](bugs/681-reseed-passes-cutover-for-a-deletion.md) and model it. The fixes of 680 to 683 and the FIFO order of an overloaded flow have no second reader.
 2. Verify: neither the five-region campaign nor the whole script set has run since 0.3.0. No tester has run the fixes of 304, 330, 373, 465 to 467, 500, 501 and 520. A restore in another region has no model or simulation, and in one run only one of three old log nodes had logged its fence after 20 s. [test-changes](test-changes.md) lists three tests that are now less strict.
 3. `brand_sellers` at size, and T22 with an independent mapping. Probes of postings without AVX-512, which took 6% of a search.
 4. A rebuild under load: its merges and refusals, and the copies' slow fetch.

@@ -367,6 +367,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [681](681-reseed-passes-cutover-for-a-deletion.md) | open | stall | After a gap, a deletion moves the read point past a cutover to a lost shard, whose index then answers 503. Fixed for the re-seed that showed it; other gaps remain, by reading. | ClusterSimulationTest |
 | [682](682-slow-store-reads-keep-leader.md) | fixed | stall | A leader whose disk slows only its reads keeps leading: 6.8 s of lag, and 493,362 refused writes. | DelayTrackerTest |
 | [683](683-empty-replica-rebuilds-built-shard.md) | open | promise | An empty replica backfills a shard that a restarted peer has built. Remaining: a peer that reports it after over 10 s. | RebuildRecoveryTest |
+| [684](684-replacement-appears-complete-too-early.md) | open | stall | Health shows no problem while a replaced log node still votes. The loss of its successor then stops writes. | ZonesIT † |
 | [435](435-retained-snapshot-deletes-update-file.md) | fixed | stall | A retained snapshot deletes an update file of the reopened replica. | UpdateRecoveryTest |
 | [445](445-boolean-copy-keyed-by-cell.md) | fixed | wrong | A filter on a boolean misses hits once its grouped copy is built. | ShardEquivalenceTest |
 | [446](446-clauses-from-two-row-layouts.md) | fixed | wrong | A search tests one layout's bits in another layout's rows. | ShardEquivalenceTest |
