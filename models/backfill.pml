@@ -30,7 +30,7 @@
  *   NO_SEPARATE_UPDATES an update makes the chunk's record outdated, as a put does
  *   NO_CONTENT_CHECK   an update is applied to any version of its document
  *   NO_CUMULATIVE_PATCH an update has only the fields that its own write has changed
- * WITNESS asserts that no run completes after a crash and a gap, and must be violated.
+ * ACK_MARKER asserts that no run completes after a crash and a gap, and must be violated.
  */
 #ifndef N
 #define N 3
@@ -108,7 +108,7 @@ inline finish_step() {
     find_latest(i, shard.position);
     assert(shard.cursor < KEYS || shard.version[i] == (is_delete[latest] -> 0 : latest))
   }
-#ifdef WITNESS
+#ifdef ACK_MARKER
   assert(!(shard.cursor == KEYS && crashed && gap_count == GAPS));
 #endif
   key = 0; seq_no = 0; latest = 0

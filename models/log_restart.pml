@@ -4,12 +4,12 @@
  * A restarted node cannot tell an old disk from a current one. It takes no part in Raft until every member has
  * answered two consecutive rounds of status requests, and then obeys two floors: the highest term and the best log
  * that it heard.
- * With WITNESS, a node also records its promises in memory that outlives its process (MemberWitness). A restart may
+ * With ACK_MARKER, a node also records its promises in memory that outlives its process (MemberAckMarker). A restart may
  * lose that record, but never rolls it back. A node that still has it takes it as its floors, and need hear nobody.
  * Later rounds never lower its log floor below the entries that it has itself acknowledged or committed.
- * With NO_REBOOTS no witness is lost. Safety then holds for any LOSSES, and with LOSSES=0 any majority elects a leader.
- * With MOVES, node 0 may restart on either of two machines, each with its own witness. A witness then needs answers
- * from a majority, none of which knows a later incarnation number (MemberIncarnations). A node without a valid witness
+ * With NO_REBOOTS no acknowledgement marker is lost. Safety then holds for any LOSSES, and with LOSSES=0 any majority elects a leader.
+ * With MOVES, node 0 may restart on either of two machines, each with its own acknowledgement marker. An acknowledgement marker then needs answers
+ * from a majority, none of which knows a later incarnation number (MemberIncarnations). A node without a valid acknowledgement marker
  * takes the next number after one complete round, and every member stores it in the two rounds that follow.
  * With ROLLBACK, nodes 0 and 1 once reboot together on old disks, which abandons the entries committed until then. Node 0 may
  * later return to the disk that it had before. A node whose last round finds no voting majority raises its term floor to the
@@ -39,14 +39,14 @@
  *   SILENT_RECOVERING      a recovering node does not answer
  *   SILENT_RETIRED         a retired node does not answer
  *   NONMEMBER_LOG          the log of a retired node counts toward the log floor
- *   NO_WITNESS_TERM        the witness omits votes, and the terms of acknowledged leaders
- *   NO_WITNESS_APPEND      the witness omits acknowledged entries
- *   NO_WITNESS_COMMIT      the witness omits the entries that the node commits as leader
- *   NO_WITNESS_FLOORS      a new witness omits the floors from the rounds
- *   ROUNDS_OVER_WITNESS    complete rounds replace the floors of a valid witness
- *   FIXED_WITNESS_FLOOR    later rounds do not lower a log floor that the witness took from earlier rounds
- *   NO_INCARNATION         a witness is valid whatever its incarnation number
- *   NO_WITNESS_MAJORITY    a node compares the incarnation number of its witness with its own disk only
+ *   NO_ACK_MARKER_TERM        the acknowledgement marker omits votes, and the terms of acknowledged leaders
+ *   NO_ACK_MARKER_APPEND      the acknowledgement marker omits acknowledged entries
+ *   NO_ACK_MARKER_COMMIT      the acknowledgement marker omits the entries that the node commits as leader
+ *   NO_ACK_MARKER_FLOORS      a new acknowledgement marker omits the floors from the rounds
+ *   ROUNDS_OVER_ACK_MARKER    complete rounds replace the floors of a valid acknowledgement marker
+ *   FIXED_ACK_MARKER_FLOOR    later rounds do not lower a log floor that the acknowledgement marker took from earlier rounds
+ *   NO_INCARNATION         an acknowledgement marker is valid whatever its incarnation number
+ *   NO_ACK_MARKER_MAJORITY    a node compares the incarnation number of its acknowledgement marker with its own disk only
  *   NO_TERM_SKIP           no node raises its term floor to the wall clock
  *   SKIP_ONLY_IF_NONE_VOTES  a node does so only if it hears no voting node
  *   UNREPORTED_TERM_FLOOR  a recovered node reports its stored term, although its floor is higher
@@ -93,32 +93,32 @@ byte role[N], responses[N], term_floor[N], log_floor[N];
 byte heard[N], heard_voting[N], best_heard[N];
 bool second_round[N];
 
-/* In the witness. */
-byte witness_term[N], witness_log[N], confirmed_log[N];
-bool witness_lost[N];
+/* In the acknowledgement marker. */
+byte ack_marker_term[N], ack_marker_log[N], confirmed_log[N];
+bool ack_marker_lost[N];
 
 #ifdef MOVES
-/* The incarnation number of node 0: on each node's disk, in its witness, and taken by its current recovery. */
-byte stored_incarnation[N], witness_incarnation, new_incarnation;
+/* The incarnation number of node 0: on each node's disk, in its acknowledgement marker, and taken by its current recovery. */
+byte stored_incarnation[N], ack_marker_incarnation, new_incarnation;
 
-/* The witness of node 0 on the machine where it does not run. */
+/* The acknowledgement marker of node 0 on the machine where it does not run. */
 byte other_term, other_log, other_confirmed_log, other_incarnation;
 bool other_lost = true;
 #define SWAP(a, b) i = a; a = b; b = i
 #ifdef NO_INCARNATION
-#define IS_WITNESS_VALID(n) (!witness_lost[n])
+#define IS_ACK_MARKER_VALID(n) (!ack_marker_lost[n])
 #else
-#define IS_WITNESS_VALID(n) (!witness_lost[n] && (n != 0 || witness_incarnation == stored_incarnation[0]))
+#define IS_ACK_MARKER_VALID(n) (!ack_marker_lost[n] && (n != 0 || ack_marker_incarnation == stored_incarnation[0]))
 #endif
-#define NEEDS_INCARNATION(n) (n == 0 && role[0] == RECOVERING && new_incarnation == 0 && !IS_WITNESS_VALID(0))
+#define NEEDS_INCARNATION(n) (n == 0 && role[0] == RECOVERING && new_incarnation == 0 && !IS_ACK_MARKER_VALID(0))
 #else
-#define IS_WITNESS_VALID(n) (!witness_lost[n])
+#define IS_ACK_MARKER_VALID(n) (!ack_marker_lost[n])
 #define NEEDS_INCARNATION(n) false
 #endif
-#if defined(MOVES) && !defined(NO_WITNESS_MAJORITY)
-#define MAY_USE_WITNESS(n) (IS_WITNESS_VALID(n) && IS_MAJORITY(heard[n] | BIT(n)))
+#if defined(MOVES) && !defined(NO_ACK_MARKER_MAJORITY)
+#define MAY_USE_ACK_MARKER(n) (IS_ACK_MARKER_VALID(n) && IS_MAJORITY(heard[n] | BIT(n)))
 #else
-#define MAY_USE_WITNESS(n) IS_WITNESS_VALID(n)
+#define MAY_USE_ACK_MARKER(n) IS_ACK_MARKER_VALID(n)
 #endif
 
 /* History, as sets of terms: the entries of each leader's log, and the terms that committed their entry. */
@@ -192,39 +192,39 @@ hidden byte i, j, live_nodes, best, supporters, electable, floor[N];
 #define IS_ROUND_COMPLETE(n) ((heard[n] | BIT(n)) == EVERY_NODE)
 #endif
 
-#if !defined(WITNESS) || defined(ROUNDS_OVER_WITNESS)
-#define PREFERS_WITNESS(n) false
+#if !defined(ACK_MARKER) || defined(ROUNDS_OVER_ACK_MARKER)
+#define PREFERS_ACK_MARKER(n) false
 #define MIN_LOG_FLOOR(n) 0
-#elif defined(FIXED_WITNESS_FLOOR)
-#define PREFERS_WITNESS(n) IS_WITNESS_VALID(n)
-#define MIN_LOG_FLOOR(n) witness_log[n]
+#elif defined(FIXED_ACK_MARKER_FLOOR)
+#define PREFERS_ACK_MARKER(n) IS_ACK_MARKER_VALID(n)
+#define MIN_LOG_FLOOR(n) ack_marker_log[n]
 #else
-#define PREFERS_WITNESS(n) IS_WITNESS_VALID(n)
+#define PREFERS_ACK_MARKER(n) IS_ACK_MARKER_VALID(n)
 #define MIN_LOG_FLOOR(n) confirmed_log[n]
 #endif
 #define LOWERED_FLOOR(n, current, reported) MAX(MIN(current, reported), MIN(current, MIN_LOG_FLOOR(n)))
 
 #define CONFIRM_LOG(n) \
-  witness_log[n] = MAX(witness_log[n], last_term[n]); confirmed_log[n] = MAX(confirmed_log[n], last_term[n])
-#if defined(WITNESS) && !defined(NO_WITNESS_TERM)
-#define WITNESS_TERM(n) witness_term[n] = MAX(witness_term[n], term[n])
+  ack_marker_log[n] = MAX(ack_marker_log[n], last_term[n]); confirmed_log[n] = MAX(confirmed_log[n], last_term[n])
+#if defined(ACK_MARKER) && !defined(NO_ACK_MARKER_TERM)
+#define ACK_MARKER_TERM(n) ack_marker_term[n] = MAX(ack_marker_term[n], term[n])
 #else
-#define WITNESS_TERM(n) skip
+#define ACK_MARKER_TERM(n) skip
 #endif
-#if defined(WITNESS) && !defined(NO_WITNESS_APPEND)
-#define WITNESS_APPEND(n) CONFIRM_LOG(n)
+#if defined(ACK_MARKER) && !defined(NO_ACK_MARKER_APPEND)
+#define ACK_MARKER_APPEND(n) CONFIRM_LOG(n)
 #else
-#define WITNESS_APPEND(n) skip
+#define ACK_MARKER_APPEND(n) skip
 #endif
-#if defined(WITNESS) && !defined(NO_WITNESS_COMMIT)
-#define WITNESS_COMMIT(n) CONFIRM_LOG(n)
+#if defined(ACK_MARKER) && !defined(NO_ACK_MARKER_COMMIT)
+#define ACK_MARKER_COMMIT(n) CONFIRM_LOG(n)
 #else
-#define WITNESS_COMMIT(n) skip
+#define ACK_MARKER_COMMIT(n) skip
 #endif
-#if defined(WITNESS) && !defined(NO_WITNESS_FLOORS)
-#define WITNESS_FLOORS(n) witness_term[n] = term_floor[n]; witness_log[n] = log_floor[n]
+#if defined(ACK_MARKER) && !defined(NO_ACK_MARKER_FLOORS)
+#define ACK_MARKER_FLOORS(n) ack_marker_term[n] = term_floor[n]; ack_marker_log[n] = log_floor[n]
 #else
-#define WITNESS_FLOORS(n) skip
+#define ACK_MARKER_FLOORS(n) skip
 #endif
 
 inline follow(n, t) {
@@ -232,7 +232,7 @@ inline follow(n, t) {
   :: t > term[n] -> term[n] = t; voted[n] = false
   :: else
   fi;
-  WITNESS_TERM(n);
+  ACK_MARKER_TERM(n);
   role[n] = FOLLOWER;
   responses[n] = 0
 }
@@ -274,7 +274,7 @@ proctype Node(byte n) {
   :: d_step {
        n < CANDIDATES && role[n] <= CANDIDATE && MAX(term[n], term_floor[n]) < TERMS && LOG_FLOOR_ALLOWS_CAMPAIGN(n) ->
        term[n] = MAX(term[n], term_floor[n]) + 1;
-       WITNESS_TERM(n);
+       ACK_MARKER_TERM(n);
        voted[n] = true; role[n] = CANDIDATE; responses[n] = BIT(n)
      }
   :: d_step {
@@ -288,7 +288,7 @@ proctype Node(byte n) {
   :: d_step { role[n] == LEADER && !(responses[n] & BIT(n)) -> responses[n] = responses[n] | BIT(n) }
   :: d_step {
        role[n] == LEADER && (responses[n] & BIT(n)) && IS_MAJORITY(responses[n]) ->
-       WITNESS_COMMIT(n);
+       ACK_MARKER_COMMIT(n);
        committed = committed | BIT(term[n]);
        for (i : term[n] + 1 .. TERMS) { assert(entries[i] == 0 || (entries[i] & BIT(term[n]))) }
        skip
@@ -315,7 +315,7 @@ proctype Node(byte n) {
        heard[n] = 0; heard_voting[n] = 0; second_round[n] = true
      }
   :: d_step {
-       IS_LAST_ROUND(n) && ((role[n] == RECOVERING && !PREFERS_WITNESS(n)) || REFRESHES(n)) &&
+       IS_LAST_ROUND(n) && ((role[n] == RECOVERING && !PREFERS_ACK_MARKER(n)) || REFRESHES(n)) &&
            IS_ROUND_COMPLETE(n) && !NEEDS_INCARNATION(n) ->
        if
        :: role[n] == RECOVERING ->
@@ -324,10 +324,10 @@ proctype Node(byte n) {
           term_floor[n] = (SKIPS_TERMS(n) -> MAX(term_floor[n], wall_clock) : term_floor[n]);
 #endif
           log_floor[n] = MAX(best_heard[n], last_term[n]);
-          WITNESS_FLOORS(n);
-          witness_lost[n] = false; confirmed_log[n] = 0;
+          ACK_MARKER_FLOORS(n);
+          ack_marker_lost[n] = false; confirmed_log[n] = 0;
 #ifdef MOVES
-          witness_incarnation = (n == 0 -> stored_incarnation[0] : witness_incarnation);
+          ack_marker_incarnation = (n == 0 -> stored_incarnation[0] : ack_marker_incarnation);
 #endif
           role[n] = FOLLOWER
        :: else -> log_floor[n] = LOWERED_FLOOR(n, log_floor[n], best_heard[n])
@@ -355,24 +355,24 @@ proctype Node(byte n) {
        abandoned_term = 0; abandoned_log = 0
      }
 #endif
-#ifdef WITNESS
+#ifdef ACK_MARKER
 #ifndef NO_REBOOTS
   :: d_step {
        role[n] == RECOVERING ->
-       witness_lost[n] = true; witness_term[n] = 0; witness_log[n] = 0; confirmed_log[n] = 0
+       ack_marker_lost[n] = true; ack_marker_term[n] = 0; ack_marker_log[n] = 0; confirmed_log[n] = 0
      }
 #endif
   :: d_step {
-       role[n] == RECOVERING && MAY_USE_WITNESS(n) ->
-       term_floor[n] = witness_term[n]; log_floor[n] = witness_log[n]; role[n] = FOLLOWER;
+       role[n] == RECOVERING && MAY_USE_ACK_MARKER(n) ->
+       term_floor[n] = ack_marker_term[n]; log_floor[n] = ack_marker_log[n]; role[n] = FOLLOWER;
        clear_round(n)
      }
 #endif
 #ifdef MOVES
   :: d_step {
        n == 0 && role[0] == RECOVERING && heard[0] == 0 && !second_round[0] && new_incarnation == 0 ->
-       SWAP(witness_term[0], other_term); SWAP(witness_log[0], other_log); SWAP(confirmed_log[0], other_confirmed_log);
-       SWAP(witness_lost[0], other_lost); SWAP(witness_incarnation, other_incarnation)
+       SWAP(ack_marker_term[0], other_term); SWAP(ack_marker_log[0], other_log); SWAP(confirmed_log[0], other_confirmed_log);
+       SWAP(ack_marker_lost[0], other_lost); SWAP(ack_marker_incarnation, other_incarnation)
      }
   :: d_step {
        NEEDS_INCARNATION(n) && IS_ROUND_COMPLETE(n) ->
@@ -399,7 +399,7 @@ proctype Link(byte n; byte p) {
        role[n] == LEADER && IS_VOTING(p) && term[n] >= term[p] && TERM_FLOOR_ALLOWS_APPEND(p, term[n]) ->
        follow(p, term[n]);
        last_term[p] = last_term[n];
-       WITNESS_APPEND(p);
+       ACK_MARKER_APPEND(p);
        responses[n] = responses[n] | BIT(p)
      }
   :: d_step { role[n] == LEADER && RECEIVES_ENTRIES(p) -> last_term[p] = last_term[n] }
@@ -441,7 +441,7 @@ proctype Progress() {
        for (i : 0 .. N - 1) {
          for (j : 0 .. N - 1) { assert(role[i] != RECOVERING || i == j || ANSWERS(j)) }
          if
-         :: role[i] == RECOVERING -> floor[i] = (PREFERS_WITNESS(i) -> LOWERED_FLOOR(i, witness_log[i], best) : best)
+         :: role[i] == RECOVERING -> floor[i] = (PREFERS_ACK_MARKER(i) -> LOWERED_FLOOR(i, ack_marker_log[i], best) : best)
          :: else -> floor[i] = (REFRESHES(i) -> LOWERED_FLOOR(i, log_floor[i], best) : log_floor[i])
          fi
        }
@@ -449,7 +449,7 @@ proctype Progress() {
        assert_electable(EVERY_NODE);
 #endif
 #if defined(NO_REBOOTS) && LOSSES == 0
-       for (i : 0 .. N - 1) { floor[i] = (role[i] == RECOVERING -> witness_log[i] : log_floor[i]) }
+       for (i : 0 .. N - 1) { floor[i] = (role[i] == RECOVERING -> ack_marker_log[i] : log_floor[i]) }
        for (live_nodes : 1 .. EVERY_NODE) { assert_electable(live_nodes) }
 #endif
        skip

@@ -8,13 +8,13 @@
  * has restarted. A number must survive every later loss. The merge therefore stores a number only once all three relays
  * have its predecessor, and ends two above the highest that it found; and home's position counts only after one peer's reply.
  *
- * With WITNESS, a relay that had reached its floor and whose register is not rolled back knows so (RegisterWitness). It
+ * With ACK_MARKER, a relay that had reached its floor and whose register is not rolled back knows so (RegisterAckMarker). It
  * may take its floor from one other relay whose register is complete.
- * With MOVES, relay 0 moves between two machines, each with its own disk and witness, after a finished merge. The peers
- * then know a later incarnation number than the witness that it has left. With UNMERGED_MOVE it moves at any time. A
- * witness expires some time after its process has ended, and a relay that has not finished its merge takes home's
- * position only after that time. It need not wait if a peer knows no later number than its witness, and that witness is
- * either of a merge, however old, or unexpired. A witness that is not of a merge proves nothing else. An expired witness of
+ * With MOVES, relay 0 moves between two machines, each with its own disk and acknowledgement marker, after a finished merge. The peers
+ * then know a later incarnation number than the acknowledgement marker that it has left. With UNMERGED_MOVE it moves at any time. A
+ * acknowledgement marker expires some time after its process has ended, and a relay that has not finished its merge takes home's
+ * position only after that time. It need not wait if a peer knows no later number than its acknowledgement marker, and that acknowledgement marker is
+ * either of a merge, however old, or unexpired. An acknowledgement marker that is not of a merge proves nothing else. An expired acknowledgement marker of
  * a merge is renewed once the relay has reached its floor and has run for that time.
  *
  * Checked: a read returns no less than any read that finished before it began, and never a tick that the shards have
@@ -35,13 +35,13 @@
  *   HOME_WITHOUT_PEER  a relay takes home's position before any peer has replied
  *   STALE_HOME         home's position is read from a lagging follower
  *   ADOPT_HOME         home's position becomes the register's value in place of a floor
- *   NO_WITNESS_CHECK   a relay takes a rolled-back register for proved
- *   NO_WITNESS_INCARNATION  a witness is valid whatever its incarnation number
- *   NO_WITNESS_EXPIRY  a witness is valid whatever its age
+ *   NO_ACK_MARKER_CHECK   a relay takes a rolled-back register for proved
+ *   NO_ACK_MARKER_INCARNATION  an acknowledgement marker is valid whatever its incarnation number
+ *   NO_ACK_MARKER_EXPIRY  an acknowledgement marker is valid whatever its age
  *   NO_EXPIRY_WAIT     a relay takes home's position at once
- *   WITNESS_SKIPS_WAIT a relay with a witness takes home's position before a peer has confirmed its incarnation number
- *   EARLY_RENEWAL      an expired witness is renewed as soon as the relay has reached its floor
- *   UNMERGED_PROOF     a witness that is not of a merge proves the register current
+ *   ACK_MARKER_SKIPS_WAIT a relay with an acknowledgement marker takes home's position before a peer has confirmed its incarnation number
+ *   EARLY_RENEWAL      an expired acknowledgement marker is renewed as soon as the relay has reached its floor
+ *   UNMERGED_PROOF     an acknowledgement marker that is not of a merge proves the register current
  */
 #ifndef TICKS
 #define TICKS 1
@@ -184,23 +184,23 @@ proctype AtomicReads() {
 #define MERGED 4
 
 #ifdef MOVES
-/* Neither flag: there is no witness. */
-typedef Witness { bool of_merge; bool unexpired; byte incarnation };
-Witness witness[3];
+/* Neither flag: there is no acknowledgement marker. */
+typedef AckMarker { bool of_merge; bool unexpired; byte incarnation };
+AckMarker ack_marker[3];
 
 /* The machine on which relay 0 does not run. */
 Relay other_disk;
-Witness other_witness;
+AckMarker other_ack_marker;
 
-bool waited;  /* the process of relay r has run for the lifetime of a witness */
+bool waited;  /* the process of relay r has run for the lifetime of an acknowledgement marker */
 
 #define SWAP(a, b) position = a; a = b; b = position; position = 0
 #ifdef UNMERGED_PROOF
-#define HAS_PROOF witness[r].unexpired
+#define HAS_PROOF ack_marker[r].unexpired
 #else
-#define HAS_PROOF (witness[r].of_merge && witness[r].unexpired)
+#define HAS_PROOF (ack_marker[r].of_merge && ack_marker[r].unexpired)
 #endif
-#define IS_LATEST_WITNESS ((witness[r].of_merge || witness[r].unexpired) && relay[r].incarnation[r] <= witness[r].incarnation)
+#define IS_LATEST_ACK_MARKER ((ack_marker[r].of_merge || ack_marker[r].unexpired) && relay[r].incarnation[r] <= ack_marker[r].incarnation)
 #endif
 
 #ifdef UNMERGED_MOVE
@@ -217,10 +217,10 @@ bool waited;  /* the process of relay r has run for the lifetime of a witness */
 
 #if !defined(MOVES) || defined(NO_EXPIRY_WAIT)
 #define MAY_USE_HOME HAS_PEER_REPLY
-#elif defined(WITNESS_SKIPS_WAIT)
-#define MAY_USE_HOME (HAS_PEER_REPLY && waited || IS_LATEST_WITNESS)
+#elif defined(ACK_MARKER_SKIPS_WAIT)
+#define MAY_USE_HOME (HAS_PEER_REPLY && waited || IS_LATEST_ACK_MARKER)
 #else
-#define MAY_USE_HOME (HAS_PEER_REPLY && (waited || IS_LATEST_WITNESS))
+#define MAY_USE_HOME (HAS_PEER_REPLY && (waited || IS_LATEST_ACK_MARKER))
 #endif
 
 #ifdef ONE_INCREMENT
@@ -239,7 +239,7 @@ inline merge_peer(peer) {
   :: merge_step == READ_FIRST || merge_step == STORE_FIRST -> merge_step++
   :: merge_step == STORE_SECOND && new_incarnation == final_incarnation ->
 #ifdef MOVES
-     witness[r].of_merge = true; witness[r].unexpired = true; witness[r].incarnation = new_incarnation; proved = false;
+     ack_marker[r].of_merge = true; ack_marker[r].unexpired = true; ack_marker[r].incarnation = new_incarnation; proved = false;
 #endif
      relay[r].floor = MIN(relay[r].floor, relay[r].tick);
      merge_step = MERGED; new_incarnation = 0; final_incarnation = 0; lowest_incarnation = UNKNOWN
@@ -268,18 +268,18 @@ active proctype Restarts() {
   byte new_incarnation, final_incarnation, lowest_incarnation = UNKNOWN;
   bool proved;
 #ifdef MOVES
-  d_step { for (i : 0 .. 2) { witness[i].of_merge = true; witness[i].unexpired = true }; waited = true }
+  d_step { for (i : 0 .. 2) { ack_marker[i].of_merge = true; ack_marker[i].unexpired = true }; waited = true }
 #endif
   do
 #ifdef MOVES
   :: d_step {
        !waited -> waited = true;
-#ifndef NO_WITNESS_EXPIRY
-       other_witness.unexpired = false
+#ifndef NO_ACK_MARKER_EXPIRY
+       other_ack_marker.unexpired = false
 #endif
      }
-#ifndef NO_WITNESS_EXPIRY
-  :: d_step { other_witness.unexpired -> other_witness.unexpired = false }
+#ifndef NO_ACK_MARKER_EXPIRY
+  :: d_step { other_ack_marker.unexpired -> other_ack_marker.unexpired = false }
 #endif
   :: d_step {
 #ifdef EARLY_RENEWAL
@@ -287,8 +287,8 @@ active proctype Restarts() {
 #else
        relay[r].tick >= relay[r].floor && waited ->
 #endif
-       witness[r].of_merge = witness[r].of_merge && IS_LATEST_WITNESS;
-       witness[r].unexpired = true; witness[r].incarnation = relay[r].incarnation[r]
+       ack_marker[r].of_merge = ack_marker[r].of_merge && IS_LATEST_ACK_MARKER;
+       ack_marker[r].unexpired = true; ack_marker[r].incarnation = relay[r].incarnation[r]
      }
   :: d_step {
        restart_count < RESTARTS && MAY_MOVE ->
@@ -296,34 +296,34 @@ active proctype Restarts() {
        spans_restart[0] = in_round[0]; spans_restart[1] = in_round[1];
        SWAP(relay[0].tick, other_disk.tick);
        for (i : 0 .. 2) { SWAP(relay[0].incarnation[i], other_disk.incarnation[i]) }
-       SWAP(witness[0].of_merge, other_witness.of_merge);
-       SWAP(witness[0].unexpired, other_witness.unexpired);
-       SWAP(witness[0].incarnation, other_witness.incarnation);
+       SWAP(ack_marker[0].of_merge, other_ack_marker.of_merge);
+       SWAP(ack_marker[0].unexpired, other_ack_marker.unexpired);
+       SWAP(ack_marker[0].incarnation, other_ack_marker.incarnation);
        proved = HAS_PROOF;
        start_process()
      }
 #endif
-  :: atomic {  /* A disk loss. With MOVES, it also stands for a stop that outlasts the witness, or a reboot. */
+  :: atomic {  /* A disk loss. With MOVES, it also stands for a stop that outlasts the acknowledgement marker, or a reboot. */
        restart_count < RESTARTS && MAY_RESTART ->
        CHOOSE_RELAY;
        spans_restart[0] = in_round[0]; spans_restart[1] = in_round[1];
        choose(position, relay[r].tick); relay[r].tick = position; position = 0;
        for (i : 0 .. 2) { relay[r].incarnation[i] = 0 }
-#ifdef NO_WITNESS_CHECK
+#ifdef NO_ACK_MARKER_CHECK
        proved = true;
 #else
        proved = false;
 #endif
 #ifdef MOVES
-       witness[r].unexpired = false;
+       ack_marker[r].unexpired = false;
        if
-       :: witness[r].of_merge
-       :: witness[r].of_merge = false; witness[r].incarnation = 0
+       :: ack_marker[r].of_merge
+       :: ack_marker[r].of_merge = false; ack_marker[r].incarnation = 0
        fi;
 #endif
        start_process()
      }
-#ifdef WITNESS
+#ifdef ACK_MARKER
   :: atomic {
        restart_count < RESTARTS && MAY_RESTART ->
        CHOOSE_RELAY;
@@ -339,8 +339,8 @@ active proctype Restarts() {
        choose(position, 1); position = (r + 1 + position) % 3;
        relay[r].tick = MAX(relay[r].tick, relay[position].tick);
        for (i : 0 .. 2) { relay[r].incarnation[i] = MAX(relay[r].incarnation[i], relay[position].incarnation[i]) }
-#if defined(MOVES) && !defined(NO_WITNESS_INCARNATION)
-       relay[r].floor = (relay[r].incarnation[r] > witness[r].incarnation -> relay[r].floor : relay[r].tick);
+#if defined(MOVES) && !defined(NO_ACK_MARKER_INCARNATION)
+       relay[r].floor = (relay[r].incarnation[r] > ack_marker[r].incarnation -> relay[r].floor : relay[r].tick);
 #else
        relay[r].floor = relay[r].tick;
 #endif

@@ -61,14 +61,14 @@ class SecureDeployment:
     def __exit__(self, *_: Any) -> None:
         self.stop_nodes(list(self.processes), signal.SIGKILL)
         for node in self.processes:
-            self.delete_witness(node)
+            self.delete_ack_marker(node)
             shutil.rmtree(self.directory / node, ignore_errors=True)
         if os.environ.get("KEEP_CLUSTER"):
             print(f"kept the logs in {self.directory}")
         else:
             shutil.rmtree(self.directory, ignore_errors=True)
 
-    def delete_witness(self, node: str) -> None:
+    def delete_ack_marker(self, node: str) -> None:
         digest = hashlib.md5(f"{getpass.getuser()}\n{self.cluster_id}\n{node}".encode()).digest()
         shutil.rmtree(f"/dev/shm/tidemark-{uuid.UUID(bytes=digest, version=3)}", ignore_errors=True)
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Callable, NamedTuple
 
 from harness import CLI, Cluster
-from library_support import Volume, delete_witness, require_condition, run_command, simulate_power_loss
+from library_support import Volume, delete_ack_marker, require_condition, run_command, simulate_power_loss
 from partition_support import FIRST_GROUP_ID
 
 
@@ -73,7 +73,7 @@ class FaultInjector:
     def empty_disk(self, fault: Fault) -> None:
         self.cluster.run_local("kill", fault.node)
         self.delete_data(fault.node)
-        delete_witness(self.cluster, fault.node)
+        delete_ack_marker(self.cluster, fault.node)
         time.sleep(fault.duration)
         self.start_node(fault.node)
 

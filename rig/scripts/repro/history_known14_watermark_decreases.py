@@ -1,8 +1,8 @@
 """BR-03, BR-04, BR-05, FT-04: a relay that returns to an earlier machine lowers its region's watermark.
 
-A machine is modelled as a data directory and a witness directory. us-west-1 moves to a new machine while us-west-3 is
+A machine is modelled as a data directory and an acknowledgement marker directory. us-west-1 moves to a new machine while us-west-3 is
 paused. Later the region is cut off, us-west-2 dies, us-west-3 resumes, and us-west-1 returns to its first machine.
-Expected: 503, or a watermark at or above the last one. --control reboots the first machine, which deletes its witness.
+Expected: 503, or a watermark at or above the last one. --control reboots the first machine, which deletes its acknowledgement marker.
 """
 
 import shutil
@@ -12,7 +12,7 @@ import time
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from history_support import (
     create_index,
-    get_witness_directory,
+    get_ack_marker_directory,
     require_status,
     send_signal,
     wait_for_green,
@@ -32,7 +32,7 @@ def reproduce() -> list[str]:
         cluster.run_local("kill", "us-west-1")
         machine = {
             cluster.directory / "data/us-west-1": cluster.directory / "first-disk",
-            get_witness_directory(cluster.directory, "us-west-1"): cluster.directory / "first-witness",
+            get_ack_marker_directory(cluster.directory, "us-west-1"): cluster.directory / "first-ack-marker",
         }
         for path, saved_path in machine.items():
             shutil.move(path, saved_path)
@@ -49,7 +49,7 @@ def reproduce() -> list[str]:
         cluster.run_local("kill", "us-west-2")
         for path, saved_path in machine.items():
             shutil.rmtree(path)
-            if not (IS_CONTROL and saved_path.name == "first-witness"):
+            if not (IS_CONTROL and saved_path.name == "first-ack-marker"):
                 shutil.move(saved_path, path)
         send_signal(cluster, "us-west-3", signal.SIGCONT)
         cluster.run_local("start", "us-west-1")

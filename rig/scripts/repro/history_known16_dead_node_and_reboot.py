@@ -1,14 +1,14 @@
 """BR-06, FT-16, FT-18: one dead node and one reboot stop a group whose majority has intact disks.
 
-A reboot is modelled as SIGKILL and the deletion of the node's witness directory. Case 1: relays of a cut-off region;
-reads must resume. Case 2: log nodes; writes must resume. --control keeps the witness.
+A reboot is modelled as SIGKILL and the deletion of the node's acknowledgement marker directory. Case 1: relays of a cut-off region;
+reads must resume. Case 2: log nodes; writes must resume. --control keeps the acknowledgement marker.
 """
 
 import shutil
 import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import create_index, get_reason, get_witness_directory, require_status, wait_for_green
+from history_support import create_index, get_reason, get_ack_marker_directory, require_status, wait_for_green
 
 RECOVERY_TIMEOUT = 20
 
@@ -25,7 +25,7 @@ def reproduce() -> list[str]:
             cluster.run_local("kill", f"{region}-1")
             cluster.run_local("kill", f"{region}-2")
             if not IS_CONTROL:
-                shutil.rmtree(get_witness_directory(cluster.directory, f"{region}-2"))
+                shutil.rmtree(get_ack_marker_directory(cluster.directory, f"{region}-2"))
             cluster.run_local("start", f"{region}-2")
         probes = {
             "read in the cut-off region": lambda: send_request("GET", f"{url}/listings/_doc/1"),

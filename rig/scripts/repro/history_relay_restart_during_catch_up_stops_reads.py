@@ -1,7 +1,7 @@
 """FT-14, FT-17, BR-06: during a catch-up, a region of which a majority restarts (no reboot) answers no read.
 
 us-west is cut off beyond retention, and backfills slowly while its old read point serves. Its three processes are
-killed, and two return with their disks and witnesses. Expected: the old read point serves again within seconds, also
+killed, and two return with their disks and acknowledgement markers. Expected: the old read point serves again within seconds, also
 if the region is then cut off again. --control restarts the two while the region is cut off, so that home cannot answer.
 """
 

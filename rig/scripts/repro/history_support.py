@@ -98,8 +98,8 @@ def get_reason(response: Response) -> str:
     return str(error.get("reason") if isinstance(error, dict) else response.body)[:200]
 
 
-def get_witness_directory(directory: Path, node: str) -> Path:
-    """Returns the node's witness directory under /dev/shm; a reboot deletes it."""
+def get_ack_marker_directory(directory: Path, node: str) -> Path:
+    """Returns the node's acknowledgement marker directory under /dev/shm; a reboot deletes it."""
     cluster_id = re.search(r"cluster_id: (\S+)", (directory / "cluster.yaml").read_text()).group(1)
     digest = hashlib.md5(f"{getpass.getuser()}\n{cluster_id}\n{node}".encode()).digest()
     return Path(f"/dev/shm/tidemark-{uuid.UUID(bytes=digest, version=3)}")
@@ -280,7 +280,7 @@ class ShapedCluster:
         for node, process in self.processes.items():
             process.kill()
             process.wait()
-            shutil.rmtree(get_witness_directory(self.directory, node), ignore_errors=True)
+            shutil.rmtree(get_ack_marker_directory(self.directory, node), ignore_errors=True)
         self.proxy.kill()
         if os.environ.get("KEEP_CLUSTER"):
             print(f"kept {self.directory}")

@@ -1,4 +1,4 @@
-"""Three of five log nodes run with intact disks and witnesses, and elect no leader.
+"""Three of five log nodes run with intact disks and acknowledgement markers, and elect no leader.
 
 Promises FT-17 and FT-20. While one of five log nodes is down, two others are restarted one after the other, and each
 recovers under a new member id. Then the last two nodes are killed, and the first one returns. Expected: writes resume,
@@ -51,7 +51,7 @@ def reproduce() -> list[str]:
         running_nodes = [node for node in list_log_nodes(cluster) if is_running(cluster, node)]
         require_condition(len(running_nodes) == 3, f"expected 3 running log nodes, got {running_nodes}")
         return [
-            f"{running_nodes} are a majority with intact disks and witnesses, but saved no write for "
+            f"{running_nodes} are a majority with intact disks and markers, but saved no write for "
             f"{WRITE_TIMEOUT_SECONDS} s: {describe_response(response)}"
         ]
 

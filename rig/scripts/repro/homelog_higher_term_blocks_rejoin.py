@@ -1,4 +1,4 @@
-"""FT-04: with one of five log nodes dead, a node without a witness stays out while its term is above the leader's.
+"""FT-04: with one of five log nodes dead, a node without an acknowledgement marker stays out while its term is above the leader's.
 
 The node gets that term from a start on a copy of the dead node's log directory, which counts as an old disk. Expected: it
 rejoins under a new member id. With --control, it reboots on its own disk.
@@ -7,7 +7,7 @@ rejoins under a new member id. With --control, it reboots on its own disk.
 import shutil
 
 from harness import IS_CONTROL, Cluster, run_reproduction, wait_until
-from history_support import get_witness_directory
+from history_support import get_ack_marker_directory
 from homelog_support import (
     count_recoveries,
     create_index,
@@ -29,7 +29,7 @@ def reproduce() -> list[str]:
         leader = wait_for_leader(cluster)
         dead_node, node = [name for name in list_log_nodes(cluster) if name != leader][:2]
         kill_nodes(cluster, [dead_node, node])
-        shutil.rmtree(get_witness_directory(cluster.directory, node))
+        shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
         if not IS_CONTROL:
             shutil.rmtree(get_data_directory(cluster, node) / "log")
             shutil.copytree(get_data_directory(cluster, dead_node) / "log", get_data_directory(cluster, node) / "log")

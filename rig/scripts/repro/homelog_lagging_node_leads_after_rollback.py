@@ -15,7 +15,7 @@ import time
 from contextlib import ExitStack
 
 from harness import CLI, IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_witness_directory, send_signal
+from history_support import get_ack_marker_directory, send_signal
 from homelog_support import get_data_directory, require_condition, start_and_await_recovery
 from operator_support import (
     LOG_NODES,
@@ -77,7 +77,7 @@ def reproduce() -> list[str]:
         finally:
             send_signal(cluster, LAGGING_NODE, signal.SIGCONT)
         for node in ROLLED_BACK_NODES:
-            shutil.rmtree(get_witness_directory(cluster.directory, node))
+            shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
             shutil.rmtree(get_data_directory(cluster, node))
             shutil.move(cluster.directory / "snapshot" / node, get_data_directory(cluster, node))
         if IS_CONTROL:

@@ -8,7 +8,7 @@ import shutil
 from pathlib import Path
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from library_support import delete_witness
+from library_support import delete_ack_marker
 from operator_support import LOG_NODES, create_index, kill_nodes, log_step, start_nodes, wait_for_leader, write_bulk
 
 
@@ -37,7 +37,7 @@ def reproduce() -> list[str]:
         replace_directory(log_directory, cluster.directory / "newer-disk")
         replace_directory(cluster.directory / "snapshot", data_directory)
         for node in LOG_NODES:
-            delete_witness(cluster, node)
+            delete_ack_marker(cluster, node)
         write_in_new_term("saved")
 
         if not IS_CONTROL:

@@ -8,7 +8,7 @@ import shutil
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from homelog_support import describe_response, get_data_directory, is_saved, wait_for_saved_write
-from library_support import delete_witness
+from library_support import delete_ack_marker
 from operator_support import (
     LOG_NODES,
     create_index,
@@ -41,7 +41,7 @@ def reproduce() -> list[str]:
         cluster.run_local("cut", "us-east")
         kill_nodes(cluster, LOG_NODES)
         for node in LOG_NODES:
-            delete_witness(cluster, node)
+            delete_ack_marker(cluster, node)
             if not IS_CONTROL:
                 shutil.rmtree(get_data_directory(cluster, node))
                 shutil.move(cluster.directory / "copies" / node, get_data_directory(cluster, node))

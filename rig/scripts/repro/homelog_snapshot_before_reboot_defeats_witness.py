@@ -1,4 +1,4 @@
-"""docs/log-nodes.md ("old disks lose no write, however many they are"): disks from before the last reboot defeat the witness.
+"""docs/log-nodes.md ("old disks lose no write, however many they are"): disks from before the last reboot defeat the acknowledgement marker.
 
 All log directories are copied, the machines reboot, and 50 writes are saved. The nodes then start on the copies,
 without another reboot. Expected: no leader until --force-recovery. With --control, the machines never reboot.
@@ -8,7 +8,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request
-from history_support import get_witness_directory
+from history_support import get_ack_marker_directory
 from homelog_support import INDEX, create_index, is_saved, load_documents, wait_for_green, wait_for_saved_write
 
 NODES = ["us-east-1", "us-east-2", "us-east-3"]
@@ -26,7 +26,7 @@ def reproduce() -> list[str]:
         for node in NODES:
             shutil.copytree(cluster.directory / f"data/{node}/log", cluster.directory / f"snapshots/{node}")
             if not IS_CONTROL:
-                shutil.rmtree(get_witness_directory(cluster.directory, node))
+                shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
         run_on_all_nodes("start")
         wait_for_green(cluster)
         load_documents(url, "listing", 50)
@@ -38,7 +38,7 @@ def reproduce() -> list[str]:
         if not is_saved(wait_for_saved_write([url], 25)):
             return []
         response = send_request("POST", f"{url}/{INDEX}/_update/listing-1", {"doc": {"price": 1}})
-        return [f"home elected a leader below its witnesses; an update of a saved document gets {response.status}"]
+        return [f"home elected a leader below its markers; an update of a saved document gets {response.status}"]
 
 
 run_reproduction(reproduce)

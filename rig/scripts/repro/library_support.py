@@ -155,7 +155,7 @@ def start_cluster_on_volumes(
         yield stack.enter_context(cluster), volumes
 
 
-def delete_witness(cluster: Cluster, node: str) -> None:
+def delete_ack_marker(cluster: Cluster, node: str) -> None:
     cluster_id = re.search(r"cluster_id: (\S+)", (cluster.directory / "cluster.yaml").read_text()).group(1)
     digest = hashlib.md5(f"{getpass.getuser()}\n{cluster_id}\n{node}".encode()).digest()
     shutil.rmtree(f"/dev/shm/tidemark-{uuid.UUID(bytes=digest, version=3)}", ignore_errors=True)
@@ -169,7 +169,7 @@ def is_running(cluster: Cluster, node: str) -> bool:
 
 
 def simulate_power_loss(cluster: Cluster, volumes: dict[str, Volume]) -> None:
-    """Ends the nodes of volumes at once, and discards their unsynced writes, page caches and witnesses."""
+    """Ends the nodes of volumes at once, and discards their unsynced writes, page caches and acknowledgement markers."""
     pids = [cluster.get_pid(node) for node in volumes if is_running(cluster, node)]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
@@ -179,7 +179,7 @@ def simulate_power_loss(cluster: Cluster, volumes: dict[str, Volume]) -> None:
         os.kill(pid, signal.SIGKILL)
     for node, volume in volumes.items():
         volume.remount_image()
-        delete_witness(cluster, node)
+        delete_ack_marker(cluster, node)
 
 
 def start_nodes(cluster: Cluster, nodes: Iterable[str]) -> None:

@@ -15,7 +15,7 @@ from harness import IS_CONTROL, Cluster, run_reproduction, wait_until
 from library_support import (
     LOG_NODES,
     create_index,
-    delete_witness,
+    delete_ack_marker,
     find_log_lines,
     get_health,
     require_condition,
@@ -62,7 +62,7 @@ def rejoin_emptied_node(cluster: Cluster, flag_file: Path) -> list[str]:
     (first_segment,) = (cluster.directory / "data" / leader).rglob("log_0-*")
     cluster.run_local("kill", emptied_node)
     shutil.rmtree(cluster.directory / "data" / emptied_node)
-    delete_witness(cluster, emptied_node)
+    delete_ack_marker(cluster, emptied_node)
     if not IS_CONTROL:
         flag_file.touch()
     start_command = [cluster.cli, "local", "start", emptied_node, "--dir", cluster.directory]

@@ -6,7 +6,7 @@ itself or for the other. Expected: writes resume once the followers have space, 
 
 Default: the leader's disk fills up too, and stays full.
 --kill: the leader's disk never fills up; the leader is killed before the followers get their space back.
---restart: the script also kills all nodes and starts the two followers, whose witnesses keep the floor.
+--restart: the script also kills all nodes and starts the two followers, whose acknowledgement markers keep the floor.
 --control: the leader fails (full disk, or kill) before the followers do, so it has no entries that they lack.
 """
 
@@ -133,7 +133,7 @@ def reproduce() -> list[str]:
                     cluster.run_local("kill", node)
             for node in followers:
                 cluster.run_local("start", node)
-            violations += check_writes(follower_urls, f"nodes {followers} have restarted with their witnesses")
+            violations += check_writes(follower_urls, f"nodes {followers} have restarted with their markers")
         return violations
 
 

@@ -9,7 +9,7 @@ import sys
 import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_witness_directory
+from history_support import get_ack_marker_directory
 from operator_support import (
     LOG_NODES,
     create_index,
@@ -47,7 +47,7 @@ def reproduce() -> list[str]:
         cluster.run_local("cut", "us-west")
         kill_nodes(cluster, LOG_NODES)
         for node in LOG_NODES:
-            shutil.rmtree(get_witness_directory(cluster.directory, node))
+            shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
             if not IS_CONTROL:
                 shutil.rmtree(data_directory / node)
                 shutil.move(snapshot_directory / node, data_directory / node)

@@ -39,8 +39,8 @@ from operator_support import (
 )
 
 
-def delete_witness(cluster: Cluster, node: str) -> None:
-    """Deletes the witness of node, which a replacement machine lacks."""
+def delete_ack_marker(cluster: Cluster, node: str) -> None:
+    """Deletes the acknowledgement marker of node, which a replacement machine lacks."""
     cluster_id = re.search(r'cluster_id: "?([\w.-]+)', (cluster.directory / "cluster.yaml").read_text()).group(1)
     digest = hashlib.md5(f"{getpass.getuser()}\n{cluster_id}\n{node}".encode()).digest()
     shutil.rmtree(f"/dev/shm/tidemark-{uuid.UUID(bytes=digest, version=3)}", ignore_errors=True)
@@ -86,7 +86,7 @@ def reproduce() -> list[str]:
         else:
             for node in (old_disk_node, lost_node):
                 replace_directory(get_log_directory(cluster, survivor), get_log_directory(cluster, node))
-                delete_witness(cluster, node)
+                delete_ack_marker(cluster, node)
         start_nodes(cluster, LOG_NODES)
         wait_for_leader(url)
         if wait_for_mismatch(url, "us-east", 20):

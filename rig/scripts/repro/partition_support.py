@@ -18,7 +18,7 @@ from typing import Any, Iterable
 
 from harness import CLI, Response, send_request
 from operator_support import bootstrap_home
-from history_support import get_witness_directory, require_condition, require_status, wait_for_green
+from history_support import get_ack_marker_directory, require_condition, require_status, wait_for_green
 
 HOME_REGION = "east"
 HTTP_PORT, TRANSPORT_PORT, RAFT_PORT = 9401, 9402, 9403
@@ -104,7 +104,7 @@ class PartitionedCluster:
     def __exit__(self, *_: Any) -> None:
         for node in self.processes:
             self.kill_node(node)
-            shutil.rmtree(get_witness_directory(self.directory, node), ignore_errors=True)
+            shutil.rmtree(get_ack_marker_directory(self.directory, node), ignore_errors=True)
         if os.environ.get("KEEP_CLUSTER"):
             print(f"kept {self.directory}")
         else:

@@ -7,7 +7,7 @@ same, and resume once that relay starts empty (docs/guarantees.md). With --contr
 import shutil
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_reason, get_witness_directory, list_nodes
+from history_support import get_reason, get_ack_marker_directory, list_nodes
 from operator_support import create_index, get_health, kill_nodes, log_step, start_nodes, wait_for_leader, write_bulk
 
 RECOVERY_TIMEOUT = 75
@@ -22,7 +22,7 @@ def reproduce() -> list[str]:
         nodes = [node for node in cluster.read_endpoints()["nodes"] if node not in running_nodes]
         kill_nodes(cluster, nodes)
         for node in nodes:
-            shutil.rmtree(get_witness_directory(cluster.directory, node), ignore_errors=True)
+            shutil.rmtree(get_ack_marker_directory(cluster.directory, node), ignore_errors=True)
         dead_relay = list_nodes(cluster, "us-east", "relay")[0]
         start_nodes(cluster, [node for node in nodes if node != dead_relay])
         log_step(f"{wait_for_leader(url)} leads")

@@ -1,6 +1,6 @@
 """FT-17, FT-16, BR-06: a majority of relays that returns after 35 s, without a reboot, answers no read.
 
-us-west is cut off. Its three nodes are killed, and two are started 35 s later, with their disks and witness files.
+us-west is cut off. Its three nodes are killed, and two are started 35 s later, with their disks and acknowledgement marker files.
 Expected: reads resume within seconds. With --connected, the region is not cut off. --control restarts the nodes at once.
 """
 

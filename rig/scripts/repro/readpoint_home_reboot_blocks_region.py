@@ -10,7 +10,7 @@ import sys
 import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_witness_directory
+from history_support import get_ack_marker_directory
 from operator_support import (
     LOG_NODES,
     create_index,
@@ -29,7 +29,7 @@ def restart_home(cluster: Cluster) -> int:
     """Returns the _seq_no of a write after the restart."""
     kill_nodes(cluster, LOG_NODES)
     for node in [] if IS_CONTROL else LOG_NODES:
-        shutil.rmtree(get_witness_directory(cluster.directory, node))
+        shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
     start_nodes(cluster, LOG_NODES)
     wait_for_leader(cluster.get_url())
     return write_bulk(cluster.get_url(), "listings", {"1": {"price": 1}})[0]["_seq_no"]
@@ -58,7 +58,7 @@ def reproduce() -> list[str]:
         if "--expired" in sys.argv:
             time.sleep(max(0, stop_time + 35 - time.monotonic()))
         else:
-            shutil.rmtree(get_witness_directory(cluster.directory, "us-west-2"))
+            shutil.rmtree(get_ack_marker_directory(cluster.directory, "us-west-2"))
         start_nodes(cluster, ["us-west-2"])
         log_step("us-west-2 has started")
         if not IS_CONTROL:

@@ -9,7 +9,7 @@ import shutil
 import sys
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_witness_directory
+from history_support import get_ack_marker_directory
 from operator_support import (
     LOG_NODES,
     create_backup,
@@ -28,7 +28,7 @@ def copy_home_disks(cluster: Cluster, source: str, target: str) -> None:
     """Reboots the log nodes, and meanwhile copies their data between two subdirectories of the cluster."""
     kill_nodes(cluster, LOG_NODES)
     for node in LOG_NODES:
-        shutil.rmtree(get_witness_directory(cluster.directory, node))
+        shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
         shutil.rmtree(cluster.directory / target / node, ignore_errors=True)
         shutil.copytree(cluster.directory / source / node, cluster.directory / target / node)
     start_nodes(cluster, LOG_NODES)

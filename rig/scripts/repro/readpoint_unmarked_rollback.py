@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_witness_directory
+from history_support import get_ack_marker_directory
 from operator_support import (
     LOG_NODES,
     create_index,
@@ -54,7 +54,7 @@ def reproduce() -> list[str]:
         kill_nodes(cluster, ["us-west-1", "us-west-3"])
         kill_nodes(cluster, LOG_NODES)
         for node in LOG_NODES:
-            shutil.rmtree(get_witness_directory(cluster.directory, node))
+            shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
         copy_home_disks(cluster, "snapshot", "data")
         start_nodes(cluster, followers)
         log_offset = len(cluster.read_log(leader))

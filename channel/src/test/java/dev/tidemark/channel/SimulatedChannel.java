@@ -225,7 +225,7 @@ public final class SimulatedChannel {
         diskLatencies.put(node, latency);
     }
 
-    public void setReplayFloor(long seqNo) {
+    public void setMinRetainedSeqNo(long seqNo) {
         minRetainedSeqNo = seqNo;
     }
 

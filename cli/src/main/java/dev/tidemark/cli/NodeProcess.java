@@ -4,8 +4,8 @@ import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.AckMarkerDirectory;
 import dev.tidemark.core.runtime.HeapPressure;
-import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.core.settings.KnownSettings;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
@@ -64,12 +64,12 @@ public final class NodeProcess {
             }
             try {
                 values.put(
-                        WitnessDirectory.PATH.key(),
-                        WitnessDirectory.createDirectory(config.clusterId(), spec.name())
+                        AckMarkerDirectory.PATH.key(),
+                        AckMarkerDirectory.createDirectory(config.clusterId(), spec.name())
                                 .toString());
             } catch (IOException e) {
                 LOGGER.warn(
-                        "Node [{}] has no witness, so each restart needs every log node or relay: {}",
+                        "Node [{}] has no acknowledgement marker, so each restart needs every log node or relay: {}",
                         spec.name(),
                         e.toString());
             }

@@ -187,7 +187,7 @@ class NodeFailureIT {
         processes.getEndpoints().nodes().keySet().forEach(processes::killNode);
         processes.getEndpoints().nodes().keySet().stream()
                 .filter(node -> !deadNodes.contains(node))
-                // The witnesses of the relays expire, and only the cut-off region depends on them.
+                // The acknowledgement markers of the relays expire, and only the cut-off region depends on them.
                 .sorted(Comparator.comparing(node ->
                         !processes.getTopology().listVotingRelays(REMOTE).contains(node)))
                 .forEach(node -> processes.startNode(node, false));

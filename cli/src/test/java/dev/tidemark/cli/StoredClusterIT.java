@@ -15,7 +15,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.core.runtime.WitnessDirectory;
+import dev.tidemark.core.runtime.AckMarkerDirectory;
 import dev.tidemark.home.HomeRole;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.store.DocumentStore;
@@ -52,7 +52,7 @@ class StoredClusterIT {
             })
     void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
         Path directory = extractArchive(archiveName);
-        deleteWitnesses(directory);
+        deleteAckMarkers(directory);
         try (TestCluster cluster = StoredCluster.startCluster(directory)) {
             checkDocuments(cluster);
             checkFieldTypes(cluster);
@@ -121,15 +121,15 @@ class StoredClusterIT {
         return directory;
     }
 
-    /** To the witnesses of an aborted run, the archive is a set of old disks, on which no node would vote. */
-    private static void deleteWitnesses(Path directory) throws IOException {
+    /** To the acknowledgement markers of an aborted run, the archive is a set of old disks, on which no node would vote. */
+    private static void deleteAckMarkers(Path directory) throws IOException {
         String clusterId = Json.MAPPER
                 .readTree(directory.resolve("local.json"))
                 .required("clusterId")
                 .asString();
         try (Stream<Path> nodes = Files.list(directory.resolve("data"))) {
             for (Path node : nodes.toList()) {
-                IOUtils.rm(WitnessDirectory.resolvePath(
+                IOUtils.rm(AckMarkerDirectory.resolvePath(
                         clusterId, node.getFileName().toString()));
             }
         }

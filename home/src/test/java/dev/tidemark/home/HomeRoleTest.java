@@ -236,7 +236,7 @@ class HomeRoleTest {
                 .isGreaterThan(previousSeqNo);
     }
 
-    /** The nodes of this test have no witnesses. */
+    /** The nodes of this test have no acknowledgement markers. */
     private void rebootLogNodes() throws Exception {
         stopLogNodes();
         LOG_NODES.forEach(this::startLogNode);

@@ -54,7 +54,7 @@ public final class SegmentLog implements AutoCloseable {
     private final List<SegmentStore.Write> pendingWrites = new ArrayList<>();
     private final List<CompletableFuture<Void>> pendingSyncs = new ArrayList<>();
     private Consumer<Checkpoint> syncListener = _ -> {};
-    private LongSupplier retentionFloor = () -> Long.MAX_VALUE;
+    private LongSupplier minRetainedSeqNoSupplier = () -> Long.MAX_VALUE;
     private List<SeqNoRange> storedRanges;
     private StartPoint head;
     private StartPoint synced;
@@ -93,8 +93,8 @@ public final class SegmentLog implements AutoCloseable {
     }
 
     /** Sets the source of the position after which records are kept, whatever the retention limits. */
-    public void setRetentionFloor(LongSupplier floorSeqNo) {
-        retentionFloor = floorSeqNo;
+    public void setMinRetainedSeqNo(LongSupplier minRetainedSeqNo) {
+        minRetainedSeqNoSupplier = minRetainedSeqNo;
     }
 
     public long getHeadSeqNo() {
@@ -188,7 +188,8 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Returns the latest segment start from which the retention floor is reached, at or after a position. */
     public Optional<StartPoint> findReplayStart(long minimumSeqNo) {
-        return store.findStartPoint(Math.max(minimumSeqNo, getServedStartSeqNo()), retentionFloor.getAsLong());
+        return store.findStartPoint(
+                Math.max(minimumSeqNo, getServedStartSeqNo()), minRetainedSeqNoSupplier.getAsLong());
     }
 
     /** Returns the batch that holds the record after {@code afterSeqNo}, if it is in memory. */
@@ -268,7 +269,7 @@ public final class SegmentLog implements AutoCloseable {
                 ? Objects.requireNonNull(pendingWrites.get(writes.size()).start())
                 : head;
         int syncCount = partial ? 0 : pendingSyncs.size();
-        long floorSeqNo = retentionFloor.getAsLong();
+        long minRetainedSeqNo = minRetainedSeqNoSupplier.getAsLong();
         boolean needsSpace = failing;
         diskExecutor.execute(() -> {
             try {
@@ -277,7 +278,7 @@ public final class SegmentLog implements AutoCloseable {
                         return;
                     }
                     // Retention runs first, because on a full disk it is what lets the write succeed.
-                    store.enforceRetention(floorSeqNo, needsSpace, loop.getNanoTime());
+                    store.enforceRetention(minRetainedSeqNo, needsSpace, loop.getNanoTime());
                     store.scanSuspectSegments();
                     store.applyWrites(writes, loop.getNanoTime());
                 }

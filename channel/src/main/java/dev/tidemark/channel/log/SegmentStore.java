@@ -115,15 +115,15 @@ final class SegmentStore {
     }
 
     /**
-     * Deletes the oldest segments that exceed a retention limit and hold no record after {@code floorSeqNo}. With {@code needsSpace}
+     * Deletes the oldest segments that exceed a retention limit and hold no record after {@code minRetainedSeqNo}. With {@code needsSpace}
      * the size limit ignores that floor, which may rise only after the log has advanced.
      */
-    void enforceRetention(long floorSeqNo, boolean needsSpace, long nowNanos) {
+    void enforceRetention(long minRetainedSeqNo, boolean needsSpace, long nowNanos) {
         long sizeBytes = getSizeBytes();
         for (SegmentFile segment : listSealedSegments()) {
             boolean oversized = sizeBytes > retentionBytes;
             boolean expired = oversized || nowNanos - segment.getModifiedNanos() > retentionNanos;
-            if (!expired || (segment.getLastSeqNo() > floorSeqNo && !(needsSpace && oversized))) {
+            if (!expired || (segment.getLastSeqNo() > minRetainedSeqNo && !(needsSpace && oversized))) {
                 return;
             }
             segments.remove(segment.getStart().afterSeqNo());
@@ -170,9 +170,9 @@ final class SegmentStore {
                 .toList();
     }
 
-    /** Returns the first segment start at or after {@code minimumSeqNo} from which {@code floorSeqNo} is reached. */
-    Optional<StartPoint> findStartPoint(long minimumSeqNo, long floorSeqNo) {
-        Long floorKey = segments.floorKey(floorSeqNo);
+    /** Returns the first segment start at or after {@code minimumSeqNo} from which {@code minRetainedSeqNo} is reached. */
+    Optional<StartPoint> findStartPoint(long minimumSeqNo, long minRetainedSeqNo) {
+        Long floorKey = segments.floorKey(minRetainedSeqNo);
         return Optional.ofNullable(segments.ceilingEntry(Math.max(minimumSeqNo, floorKey == null ? 0 : floorKey)))
                 .map(entry -> entry.getValue().getStart());
     }

@@ -69,11 +69,11 @@ public final class ExchangeClient {
      * Returns the result of an exchange that begins after this call: a point no older than any that was returned, in
      * this region, before this call. Fails with status 503 if no majority answers.
      */
-    public CompletableFuture<ObservedPoint> exchange(Tick candidate) {
-        return exchange(new EpochTick(candidate, 0));
+    public CompletableFuture<ObservedPoint> readAndAdvancePoint(Tick candidate) {
+        return readAndAdvancePoint(new EpochTick(candidate, 0));
     }
 
-    CompletableFuture<ObservedPoint> exchange(EpochTick candidate) {
+    CompletableFuture<ObservedPoint> readAndAdvancePoint(EpochTick candidate) {
         CompletableFuture<ObservedPoint> result;
         synchronized (this) {
             nextCandidate = nextCandidate.raiseTo(candidate);

@@ -58,7 +58,7 @@ final class MaxRegister {
     private final RoleContext context;
     private final String localNode;
     private final RegisterStore store;
-    private final RegisterWitness witness;
+    private final RegisterAckMarker ackMarker;
     private final FreshnessTracker freshness;
     private final LaggingReplicaCache laggingReplicas;
     private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
@@ -70,7 +70,7 @@ final class MaxRegister {
     MaxRegister(
             RoleContext context,
             Disk disk,
-            WitnessStorage witnessStorage,
+            AckMarkerStorage ackMarkerStorage,
             Executor diskExecutor,
             FreshnessTracker freshness,
             LaggingReplicaCache laggingReplicas) {
@@ -79,8 +79,8 @@ final class MaxRegister {
         this.freshness = freshness;
         this.laggingReplicas = laggingReplicas;
         store = new RegisterStore(disk, diskExecutor, context.loop(), this::pollWaitingRequests);
-        witness = new RegisterWitness(localNode, witnessStorage, store.getDurableState());
-        recovery = new RegisterRecovery(context, store, witness);
+        ackMarker = new RegisterAckMarker(localNode, ackMarkerStorage, store.getDurableState());
+        recovery = new RegisterRecovery(context, store, ackMarker);
     }
 
     void start() {
@@ -107,7 +107,7 @@ final class MaxRegister {
         VotingSet storedSet = getVotingSet();
         context.loop().execute(() -> mergePeers(storedSet, 0, 0));
         context.loop().schedulePeriodically(INCARNATION_POLL_INTERVAL, () -> {
-            recordWitness();
+            recordAckMarker();
             recovery.maybeTakeHomePosition();
             recovery.maybeLogExpiryWait();
             pollOwnIncarnation();
@@ -266,19 +266,19 @@ final class MaxRegister {
         }
     }
 
-    /** Records the durable state in the witness, and returns whether the register is complete. */
-    private boolean recordWitness() {
+    /** Records the durable state in the acknowledgement marker, and returns whether the register is complete. */
+    private boolean recordAckMarker() {
         RegisterState state = store.getDurableState();
         boolean hasReachedMinReadSeqNo = hasReachedMinReadSeqNo()
                 && state.votingSet().findVoter(localNode).equals(getVotingSet().findVoter(localNode));
-        witness.recordState(state, hasReachedMinReadSeqNo, recovery.hasWaitedForExpiry());
-        return hasReachedMinReadSeqNo || recovery.hasWitnessProof();
+        ackMarker.recordState(state, hasReachedMinReadSeqNo, recovery.hasWaitedForExpiry());
+        return hasReachedMinReadSeqNo || recovery.hasAckMarkerProof();
     }
 
-    /** Every reply comes from here, so the witness has each state before another node does. */
+    /** Every reply comes from here, so the acknowledgement marker has each state before another node does. */
     private RegisterValue readValue() {
         RegisterState state = store.getDurableState();
-        boolean complete = recordWitness();
+        boolean complete = recordAckMarker();
         Optional<Catalog> tickCatalog = store.findCatalog(state.tick().catalogSeqNo());
         return new RegisterValue(
                 localNode,
@@ -338,7 +338,7 @@ final class MaxRegister {
                             if (request.votingSet().version() != getVotingSet().version()) {
                                 return;
                             }
-                            recovery.maybeRecoverFromWitness(values);
+                            recovery.maybeRecoverFromAckMarker(values);
                             if (failure != null) {
                                 recovery.maybeForceRecovery(peer, values);
                                 context.loop().schedule(MERGE_RETRY_DELAY, () -> mergePeer(peer, round));

@@ -82,7 +82,7 @@ public final class ReadPointService implements RelayObserver {
     private ReadPointService(
             RoleContext context,
             Disk disk,
-            WitnessStorage witnessStorage,
+            AckMarkerStorage ackMarkerStorage,
             Executor diskExecutor,
             HomeClient home,
             Supplier<LinkStatus> linkStatus) {
@@ -97,7 +97,7 @@ public final class ReadPointService implements RelayObserver {
         lagLogger = new LagLogger(loop, freshness);
         replicas = new ReplicaTable(loop);
         laggingReplicas = new LaggingReplicaCache(region, replicas::getLiveReplicasByNode);
-        register = new MaxRegister(context, disk, witnessStorage, diskExecutor, freshness, laggingReplicas);
+        register = new MaxRegister(context, disk, ackMarkerStorage, diskExecutor, freshness, laggingReplicas);
         store = register.getStore();
         proposer = new PointProposer(context, register, replicas, freshness);
         readiness = new ReadinessMonitor(context);
@@ -123,11 +123,12 @@ public final class ReadPointService implements RelayObserver {
     public static ReadPointService start(
             RoleContext context,
             Disk disk,
-            WitnessStorage witnessStorage,
+            AckMarkerStorage ackMarkerStorage,
             Executor diskExecutor,
             HomeClient home,
             Supplier<LinkStatus> linkStatus) {
-        ReadPointService service = new ReadPointService(context, disk, witnessStorage, diskExecutor, home, linkStatus);
+        ReadPointService service =
+                new ReadPointService(context, disk, ackMarkerStorage, diskExecutor, home, linkStatus);
         context.endpoint()
                 .onRequest(
                         ReadinessProbe.class,
@@ -171,7 +172,7 @@ public final class ReadPointService implements RelayObserver {
 
     @Override
     public CompletableFuture<Tick> fetchReadPoint() {
-        return exchangeClient.exchange(Tick.ZERO).thenApply(ObservedPoint::tick);
+        return exchangeClient.readAndAdvancePoint(Tick.ZERO).thenApply(ObservedPoint::tick);
     }
 
     /**
@@ -305,7 +306,9 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void runExchange(EpochTick candidate) {
-        exchangeClient.exchange(candidate).thenAccept(observed -> loop.execute(() -> publishPoint(observed.tick())));
+        exchangeClient
+                .readAndAdvancePoint(candidate)
+                .thenAccept(observed -> loop.execute(() -> publishPoint(observed.tick())));
     }
 
     private void publishPoint(Tick point) {

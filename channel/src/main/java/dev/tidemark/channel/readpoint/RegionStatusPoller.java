@@ -99,7 +99,7 @@ public final class RegionStatusPoller {
                         if (relayIndex == polledIndex && lacksResponsiveIndexNode(status)) {
                             relayIndex++;
                         } else if (isGateway() && status.link().parentRegion() == null && relays.size() > 1) {
-                            switchIfFed(
+                            switchIfUpstreamConnected(
                                     relays,
                                     polledIndex,
                                     polledIndex + 1 + Math.floorMod(extraPollCount++, relays.size() - 1));
@@ -109,7 +109,7 @@ public final class RegionStatusPoller {
     }
 
     /** A relay that receives nothing knows no route home. If the whole region is cut off, no other relay is better. */
-    private void switchIfFed(List<String> relays, int polledIndex, int otherIndex) {
+    private void switchIfUpstreamConnected(List<String> relays, int polledIndex, int otherIndex) {
         requestStatus(relays, otherIndex)
                 .thenAccept(status -> context.loop().execute(() -> {
                     if (relayIndex == polledIndex && status.link().parentRegion() != null) {

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The restart rule of a {@link MaxRegister} (I9). Any disk may be an old copy, so after every start the register answers only
  * at or above {@code minReadSeqNo}, which covers all points published before. That bound comes from merging both other
- * registers, from a handover, from the operator's override, or from home's commit position. A relay whose {@link RegisterWitness} proves its
+ * registers, from a handover, from the operator's override, or from home's commit position. A relay whose {@link RegisterAckMarker} proves its
  * disk current needs only one other register, which must be complete too. Without that proof and without the merge, a peer may not know
  * that the relay has moved to this machine. It then takes home's position only once no other machine can have a proof.
  *
@@ -63,7 +63,7 @@ final class RegisterRecovery {
     private final RoleContext context;
     private final String localNode;
     private final RegisterStore store;
-    private final RegisterWitness witness;
+    private final RegisterAckMarker ackMarker;
     private final long startNanos;
     private final StateMachine<State> machine = new StateMachine<>(TRANSITIONS, new Unmerged());
 
@@ -88,11 +88,11 @@ final class RegisterRecovery {
 
     private boolean expiryWaitLogged;
 
-    RegisterRecovery(RoleContext context, RegisterStore store, RegisterWitness witness) {
+    RegisterRecovery(RoleContext context, RegisterStore store, RegisterAckMarker ackMarker) {
         this.context = context;
         this.localNode = context.node().name();
         this.store = store;
-        this.witness = witness;
+        this.ackMarker = ackMarker;
         startNanos = context.loop().getNanoTime();
         overrideAvailable = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
     }
@@ -126,7 +126,7 @@ final class RegisterRecovery {
     void restartRecovery(long votingSetVersion) {
         machine.transitionTo(new Unmerged());
         lastVoteChange = new VoteChange(votingSetVersion, minReadSeqNo);
-        witness.discardProof();
+        ackMarker.discardProof();
         minReadSeqNo = UNKNOWN_SEQ_NO;
         homeBoundSeqNo = UNKNOWN_SEQ_NO;
         answeredPeers.clear();
@@ -141,7 +141,7 @@ final class RegisterRecovery {
     void finishMerge(long incarnation, List<RegisterValue> values) {
         machine.transitionTo(new Merged(getRegisterSeqNo(), context.loop().getNanoTime()));
         overrideAvailable = false;
-        witness.recordMerge(incarnation);
+        ackMarker.recordMerge(incarnation);
         // Two empty registers may be the majority that held the point. Then only home can bound it.
         // Until a joining relay has voted, so may any two that are incomplete: its register stands for one that is
         // gone.
@@ -168,8 +168,9 @@ final class RegisterRecovery {
     }
 
     /** Two complete registers include every published point, because each was confirmed by two of the three. */
-    void maybeRecoverFromWitness(List<RegisterValue> values) {
-        if (hasWitnessProof() && values.stream().filter(RegisterValue::complete).count() >= 2) {
+    void maybeRecoverFromAckMarker(List<RegisterValue> values) {
+        if (hasAckMarkerProof()
+                && values.stream().filter(RegisterValue::complete).count() >= 2) {
             lowerMinReadSeqNo(getRegisterSeqNo());
         }
     }
@@ -220,7 +221,7 @@ final class RegisterRecovery {
         boolean hasPeerIncarnations =
                 peerIncarnations != null && store.getDurableState().includesIncarnations(peerIncarnations);
         if (hasPeerIncarnations
-                ? hasMergeResult() || hasWaitedForExpiry() || witness.excludesOtherProofs(getHighestIncarnation())
+                ? hasMergeResult() || hasWaitedForExpiry() || ackMarker.excludesOtherProofs(getHighestIncarnation())
                 : hasWaitedForExpiry() && areBothPeersDrained()) {
             lowerMinReadSeqNo(homeBoundSeqNo);
         }
@@ -230,8 +231,8 @@ final class RegisterRecovery {
         if (!expiryWaitLogged && minReadSeqNo == UNKNOWN_SEQ_NO && homeBoundSeqNo != UNKNOWN_SEQ_NO) {
             expiryWaitLogged = true;
             LOG.warn(
-                    "this relay votes once both peers answer, or with one of them at most {} s after its start, because no two witnesses prove the read point",
-                    RegisterWitness.EXPIRY_WAIT.toSeconds());
+                    "this relay votes once both peers answer, or with one of them at most {} s after its start, because no two acknowledgement markers prove the read point",
+                    RegisterAckMarker.EXPIRY_WAIT.toSeconds());
         }
     }
 
@@ -241,11 +242,11 @@ final class RegisterRecovery {
     }
 
     boolean hasWaitedForExpiry() {
-        return context.loop().getNanoTime() - startNanos >= RegisterWitness.EXPIRY_WAIT.toNanos();
+        return context.loop().getNanoTime() - startNanos >= RegisterAckMarker.EXPIRY_WAIT.toNanos();
     }
 
-    boolean hasWitnessProof() {
-        return witness.hasProof(getHighestIncarnation());
+    boolean hasAckMarkerProof() {
+        return ackMarker.hasProof(getHighestIncarnation());
     }
 
     long getHighestIncarnation() {

@@ -43,13 +43,13 @@ record RegisterState(
                 raised.tick(), merged, votingSet, publishedTick, replayFloorSeqNo, voted, raised.epochId());
     }
 
-    RegisterState raiseHints(Tick otherPublishedTick, long otherReplayFloorSeqNo) {
+    RegisterState raiseHints(Tick otherPublishedTick, long otherMinRetainedSeqNo) {
         return new RegisterState(
                 tick,
                 incarnations,
                 votingSet,
                 Tick.selectNewer(publishedTick, otherPublishedTick),
-                otherReplayFloorSeqNo,
+                otherMinRetainedSeqNo,
                 voted,
                 epochId);
     }

@@ -2,15 +2,15 @@ package dev.tidemark.channel.relay;
 
 import dev.tidemark.channel.DiskThreads;
 import dev.tidemark.channel.log.SegmentLog;
+import dev.tidemark.channel.readpoint.AckMarkerStorage;
 import dev.tidemark.channel.readpoint.ReadPointService;
 import dev.tidemark.channel.readpoint.RelayObserver;
-import dev.tidemark.channel.readpoint.WitnessStorage;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
+import dev.tidemark.core.runtime.AckMarkerDirectory;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.FileDisk;
-import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -52,8 +52,8 @@ public final class RelayRole implements AutoCloseable {
                         ReadPointService.start(
                                 readPointContext,
                                 registerDisk,
-                                new WitnessStorage(
-                                        WitnessDirectory.openDisk(readPointContext.settings()), System::nanoTime),
+                                new AckMarkerStorage(
+                                        AckMarkerDirectory.openDisk(readPointContext.settings()), System::nanoTime),
                                 registerExecutor,
                                 home,
                                 status),
@@ -89,7 +89,7 @@ public final class RelayRole implements AutoCloseable {
     }
 
     private void startFeed(RoleContext context, SegmentLog log, HomeClient home, RelayObserver observer) {
-        log.setRetentionFloor(observer::getMinRetainedSeqNo);
+        log.setMinRetainedSeqNo(observer::getMinRetainedSeqNo);
         log.setSyncListener(checkpoint -> observer.onSyncedTick(checkpoint.tick()));
         context.endpoint().onRequest(DeleteScan.class, context.loop(), (_, scan) -> scan.readPage(log));
         context.endpoint().onRequest(CatalogLookup.class, context.loop(), (_, lookup) -> lookup.readCatalog(log));

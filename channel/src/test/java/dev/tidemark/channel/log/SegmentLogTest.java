@@ -160,7 +160,7 @@ class SegmentLogTest {
     @Test
     void enforcesTheSizeLimitAboveTheFloorWhileWritesFail() {
         SegmentLog log = openLog(disk, "128kb");
-        log.setRetentionFloor(() -> 0);
+        log.setMinRetainedSeqNo(() -> 0);
         appendDocuments(log, 400, 100);
         assertThat(disk.listSegments()).hasSizeGreaterThan(20);
 
@@ -225,11 +225,11 @@ class SegmentLogTest {
     @Test
     void enforcesRetentionOnlyBelowTheFloor() {
         SegmentLog log = openLog(disk, "128kb");
-        log.setRetentionFloor(() -> 1000);
+        log.setMinRetainedSeqNo(() -> 1000);
         appendDocuments(log, 400, 100);
         assertThat(log.listRanges().getFirst().afterSeqNo()).isBetween(700L, 1000L);
 
-        log.setRetentionFloor(() -> Long.MAX_VALUE);
+        log.setMinRetainedSeqNo(() -> Long.MAX_VALUE);
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(disk.listSegments()).hasSizeBetween(6, 9);
         assertThat(readAll(log, 1000)).isEmpty();

@@ -42,14 +42,14 @@ class ExchangeClientTest {
     void doesNotServeACallerFromAnExchangeThatBeganEarlier() {
         answerExchanges("relay-1", 5, Map.of());
         List<Tick> candidates = answerExchanges("relay-2", 5, Map.of());
-        client.exchange(Tick.ZERO);
-        client.exchange(Tick.ZERO);
+        client.readAndAdvancePoint(Tick.ZERO);
+        client.readAndAdvancePoint(Tick.ZERO);
         assertThat(runExchange()).isCompleted();
         assertThat(candidates).hasSize(2);
     }
 
     private CompletableFuture<ObservedPoint> runExchange() {
-        CompletableFuture<ObservedPoint> result = client.exchange(Tick.ZERO);
+        CompletableFuture<ObservedPoint> result = client.readAndAdvancePoint(Tick.ZERO);
         region.simulation.runFor(Duration.ofSeconds(1));
         return result;
     }

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** A gateway can hold a reply while its relay loses its disk, so no series of single losses may repeat an incarnation number. */
 class IncarnationTest {
-    private static final Duration RECOVERY_TIME = RegisterWitness.EXPIRY_WAIT.plusSeconds(2);
+    private static final Duration RECOVERY_TIME = RegisterAckMarker.EXPIRY_WAIT.plusSeconds(2);
 
     private final SimulatedRegion region = new SimulatedRegion(1);
     private final RoleContext gateway = region.network.startRole("gateway-1", Role.GATEWAY, Settings.DEFAULTS);

@@ -109,7 +109,7 @@ class ReadPointSimulationTest {
         startRegion(4);
         region.network.getProcess(RELAYS.get(0)).kill();
         restartRelay(RELAYS.get(1), new SimulatedDisk());
-        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(2));
+        region.simulation.runFor(RegisterAckMarker.EXPIRY_WAIT.plusSeconds(2));
         assertThat(violation).isNull();
         assertThat(highestFinishedRead.number())
                 .isGreaterThan(region.getCommittedTick().number() - 4);
@@ -121,7 +121,7 @@ class ReadPointSimulationTest {
         Set<String> blockedRelays = new HashSet<>(RELAYS.subList(0, 2));
         region.network.setPartition((from, to) -> from.equals(RELAYS.get(2)) && blockedRelays.contains(to));
         RELAYS.subList(0, 2).forEach(relay -> restartRelay(relay, new SimulatedDisk()));
-        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(1));
+        region.simulation.runFor(RegisterAckMarker.EXPIRY_WAIT.plusSeconds(1));
         blockedRelays.remove(RELAYS.get(0));
         region.simulation.runFor(Duration.ofSeconds(3));
         region.network.getProcess(RELAYS.get(2)).kill();
@@ -138,7 +138,7 @@ class ReadPointSimulationTest {
         region.connected = false;
         region.network.getProcess(RELAYS.get(0)).kill();
         restartRelay(RELAYS.get(1), new SimulatedDisk());
-        Duration duration = RegisterWitness.EXPIRY_WAIT.plusSeconds(3);
+        Duration duration = RegisterAckMarker.EXPIRY_WAIT.plusSeconds(3);
         region.simulation.runFor(duration);
         assertThat(region.simulation.getNanoTime() - lastReadNanoTime)
                 .isGreaterThan(duration.minusMillis(100).toNanos());
@@ -168,7 +168,7 @@ class ReadPointSimulationTest {
         restartRelay(RELAYS.get(0), new SimulatedDisk());
         restartRelay(RELAYS.get(1), new SimulatedDisk());
         GATEWAYS.forEach(this::startReads);
-        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(2));
+        region.simulation.runFor(RegisterAckMarker.EXPIRY_WAIT.plusSeconds(2));
         assertThat(lastLagMs).isLessThan(500);
 
         region.connected = false;
@@ -228,7 +228,7 @@ class ReadPointSimulationTest {
         loop.schedulePeriodically(Duration.ofMillis(17), () -> {
             Tick floor = highestFinishedRead;
             client[0]
-                    .exchange(Tick.ZERO)
+                    .readAndAdvancePoint(Tick.ZERO)
                     .thenAccept(observed -> checkRead(floor, observed, observed.findLagMs(loop.getNanoTime())));
         });
     }

@@ -31,7 +31,7 @@ class RelayRegionLinkTest {
         region.network.getProcess(RELAYS.getFirst()).kill();
 
         RELAYS.subList(1, 3).forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
-        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(3));
+        region.simulation.runFor(RegisterAckMarker.EXPIRY_WAIT.plusSeconds(3));
 
         assertThat(region.views).containsOnlyKeys(INDEX_NODES);
     }

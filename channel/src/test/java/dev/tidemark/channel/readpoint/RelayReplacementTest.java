@@ -39,7 +39,7 @@ class RelayReplacementTest {
     private static final Settings FORCED = new Settings(Map.of(RecoveryOverride.FORCE_RECOVERY.key(), "true"));
 
     private SimulatedRegion region;
-    private boolean hasWitnesses;
+    private boolean hasAckMarkers;
     private Catalog outdatedCatalog;
     private final Map<String, SimulatedDisk> disks = new HashMap<>();
     private final List<String> violations = new ArrayList<>();
@@ -117,7 +117,7 @@ class RelayReplacementTest {
         region.network.getProcess(restartedRelay).kill();
         region.simulation.runFor(Duration.ofSeconds(1));
         restartRelay(restartedRelay, disks.get(restartedRelay), Settings.DEFAULTS);
-        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(3));
+        region.simulation.runFor(RegisterAckMarker.EXPIRY_WAIT.plusSeconds(3));
 
         assertThat(countReads(Duration.ofSeconds(1))).isPositive();
         assertThat(region.getVotingSet().joiningRelay()).isNull();
@@ -159,8 +159,8 @@ class RelayReplacementTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void resumesReadsInACutOffRegionOnlyIfTwoWitnessesProveTheirDisksCurrent(boolean rolledBack) {
-        hasWitnesses = true;
+    void resumesReadsInACutOffRegionOnlyIfTwoAckMarkersProveTheirDisksCurrent(boolean rolledBack) {
+        hasAckMarkers = true;
         startRegion(3);
         SimulatedDisk oldDisk = disks.get("relay-2").copyAfterPowerLoss(region.simulation.getRandom());
         region.network.getProcess("relay-1").kill();
@@ -176,20 +176,20 @@ class RelayReplacementTest {
         assertThat(violations).isEmpty();
     }
 
-    /** The first machine's disk and witness agree, and both lack the points that were confirmed on the second. */
+    /** The first machine's disk and acknowledgement marker agree, and both lack the points that were confirmed on the second. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void rejectsTheWitnessOfAnEarlierMachine(boolean peerMissedTheMove) {
-        hasWitnesses = true;
+    void rejectsTheAckMarkerOfAnEarlierMachine(boolean peerMissedTheMove) {
+        hasAckMarkers = true;
         startRegion(3);
         if (peerMissedTheMove) {
             region.network.getProcess("relay-3").kill();
         }
         SimulatedDisk firstDisk = disks.get("relay-2");
-        SimulatedDisk firstWitness = region.witnessDisks.put("relay-2", new SimulatedDisk());
+        SimulatedDisk firstAckMarker = region.ackMarkerDisks.put("relay-2", new SimulatedDisk());
         restartRelay("relay-2", firstDisk.copyAfterPowerLoss(region.simulation.getRandom()), Settings.DEFAULTS);
         region.simulation.runFor(
-                peerMissedTheMove ? RegisterWitness.EXPIRY_WAIT.plusSeconds(1) : Duration.ofSeconds(1));
+                peerMissedTheMove ? RegisterAckMarker.EXPIRY_WAIT.plusSeconds(1) : Duration.ofSeconds(1));
         region.network.getProcess("relay-3").kill();
         assertThat(countReads(Duration.ofSeconds(3))).isPositive();
         region.network.getProcess("relay-1").kill();
@@ -198,7 +198,7 @@ class RelayReplacementTest {
         // If no running relay knows of the move, only home can bound the read point.
         region.connected = peerMissedTheMove;
 
-        region.witnessDisks.put("relay-2", firstWitness);
+        region.ackMarkerDisks.put("relay-2", firstAckMarker);
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             restartRelay("relay-2", firstDisk, Settings.DEFAULTS);
             restartRelay("relay-3", disks.get("relay-3"), Settings.DEFAULTS);
@@ -207,7 +207,7 @@ class RelayReplacementTest {
         }
         region.connected = true;
         INDEX_NODES.forEach(region::startIndexNode);
-        assertThat(countReads(RegisterWitness.EXPIRY_WAIT.minusSeconds(3))).isPositive();
+        assertThat(countReads(RegisterAckMarker.EXPIRY_WAIT.minusSeconds(3))).isPositive();
         assertThat(violations).isEmpty();
     }
 
@@ -215,19 +215,19 @@ class RelayReplacementTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 28, 31, 33})
     void neverDecreasesAfterAMoveThatTheOnlyLivePeerMissed(int secondsOnSecondMachine) {
-        hasWitnesses = true;
+        hasAckMarkers = true;
         startRegion(3);
         region.network.getProcess("relay-3").pause();
         splitNetwork(Set.of("relay-3"));
         SimulatedDisk firstDisk = disks.get("relay-2");
-        SimulatedDisk firstWitness = region.witnessDisks.put("relay-2", new SimulatedDisk());
+        SimulatedDisk firstAckMarker = region.ackMarkerDisks.put("relay-2", new SimulatedDisk());
         restartRelay("relay-2", new SimulatedDisk(), Settings.DEFAULTS);
         region.simulation.runFor(Duration.ofSeconds(secondsOnSecondMachine));
 
         region.connected = false;
         region.network.getProcess("relay-1").kill();
         INDEX_NODES.forEach(node -> region.network.getProcess(node).kill());
-        region.witnessDisks.put("relay-2", firstWitness);
+        region.ackMarkerDisks.put("relay-2", firstAckMarker);
         restartRelay("relay-2", firstDisk, Settings.DEFAULTS);
         splitNetwork(Set.of());
         region.network.getProcess("relay-3").resume();
@@ -237,16 +237,16 @@ class RelayReplacementTest {
     }
 
     @Test
-    void resumesAtOnceFromExpiredWitnessesAndHomeAndRenewsThem() {
-        hasWitnesses = true;
+    void resumesAtOnceFromExpiredAckMarkersAndHomeAndRenewsThem() {
+        hasAckMarkers = true;
         startRegion(3);
         RELAYS.forEach(relay -> region.network.getProcess(relay).kill());
-        region.simulation.runFor(RegisterWitness.LIFETIME.multipliedBy(2));
+        region.simulation.runFor(RegisterAckMarker.LIFETIME.multipliedBy(2));
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             assertThat(countReadsAfterRestart("relay-2", "relay-3")).isPositive();
         }
 
-        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT);
+        region.simulation.runFor(RegisterAckMarker.EXPIRY_WAIT);
         region.connected = false;
         assertThat(countReadsAfterRestart("relay-2", "relay-3")).isPositive();
         assertThat(violations).isEmpty();
@@ -254,12 +254,12 @@ class RelayReplacementTest {
 
     @Test
     void waitsOnlyOnceAfterARebootWhileAPeerIsDead() {
-        hasWitnesses = true;
+        hasAckMarkers = true;
         startRegion(3);
         region.network.getProcess("relay-1").kill();
-        region.witnessDisks.put("relay-2", new SimulatedDisk());
+        region.ackMarkerDisks.put("relay-2", new SimulatedDisk());
         assertThat(countReadsAfterRestart("relay-2")).isZero();
-        assertThat(countReads(RegisterWitness.EXPIRY_WAIT)).isPositive();
+        assertThat(countReads(RegisterAckMarker.EXPIRY_WAIT)).isPositive();
 
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             assertThat(countReadsAfterRestart("relay-2")).isPositive();
@@ -271,20 +271,20 @@ class RelayReplacementTest {
     @ParameterizedTest
     @CsvSource({"2, 3", "3, 3", "4, 3", "2, 33", "3, 33", "4, 33"})
     void neverDecreasesWhileARelayAlternatesBetweenTwoMachines(int moveCount, int secondsPerMachine) {
-        hasWitnesses = true;
+        hasAckMarkers = true;
         startRegion(3);
         List<SimulatedDisk> machineDisks = List.of(disks.get("relay-2"), new SimulatedDisk());
-        List<SimulatedDisk> machineWitnesses = List.of(region.witnessDisks.get("relay-2"), new SimulatedDisk());
+        List<SimulatedDisk> machineAckMarkers = List.of(region.ackMarkerDisks.get("relay-2"), new SimulatedDisk());
         for (int move = 1; move <= moveCount; move++) {
             if (move == moveCount) {
                 region.connected = false;
                 INDEX_NODES.forEach(node -> region.network.getProcess(node).kill());
             }
             splitNetwork(Set.of(move % 2 == 1 ? "relay-3" : "relay-1"));
-            region.witnessDisks.put("relay-2", machineWitnesses.get(move % 2));
+            region.ackMarkerDisks.put("relay-2", machineAckMarkers.get(move % 2));
             restartRelay("relay-2", machineDisks.get(move % 2), Settings.DEFAULTS);
             region.simulation.runFor(
-                    move == 1 ? RegisterWitness.EXPIRY_WAIT.plusSeconds(2) : Duration.ofSeconds(secondsPerMachine));
+                    move == 1 ? RegisterAckMarker.EXPIRY_WAIT.plusSeconds(2) : Duration.ofSeconds(secondsPerMachine));
         }
 
         assertThat(violations).isEmpty();
@@ -292,20 +292,20 @@ class RelayReplacementTest {
 
     /** As during a backfill, the replicas do not reach the position that home reports. */
     @Test
-    void resumesAtTheOldPointFromTwoWitnessesWhileHomeIsAhead() {
-        hasWitnesses = true;
+    void resumesAtTheOldPointFromTwoAckMarkersWhileHomeIsAhead() {
+        hasAckMarkers = true;
         startRegion(3);
         region.stalledIndexNodes.addAll(INDEX_NODES);
-        region.simulation.runFor(RegisterWitness.LIFETIME.multipliedBy(2));
+        region.simulation.runFor(RegisterAckMarker.LIFETIME.multipliedBy(2));
         RELAYS.forEach(relay -> region.network.getProcess(relay).kill());
-        region.simulation.runFor(RegisterWitness.LIFETIME.minusSeconds(2));
+        region.simulation.runFor(RegisterAckMarker.LIFETIME.minusSeconds(2));
 
         restartRelay("relay-2", disks.get("relay-2"), Settings.DEFAULTS);
         // The first relay has taken home's position as its floor when the second starts.
         for (int restartCount = 0; restartCount < 3; restartCount++) {
             restartRelay("relay-3", disks.get("relay-3"), Settings.DEFAULTS);
             region.network.getProcess("relay-3").kill();
-            region.simulation.runFor(RegisterWitness.LIFETIME.dividedBy(2));
+            region.simulation.runFor(RegisterAckMarker.LIFETIME.dividedBy(2));
         }
         restartRelay("relay-3", disks.get("relay-3"), Settings.DEFAULTS);
 
@@ -331,8 +331,8 @@ class RelayReplacementTest {
 
     private void startRegion(long seed) {
         region = new SimulatedRegion(seed);
-        if (hasWitnesses) {
-            ALL_RELAYS.forEach(relay -> region.witnessDisks.put(relay, new SimulatedDisk()));
+        if (hasAckMarkers) {
+            ALL_RELAYS.forEach(relay -> region.ackMarkerDisks.put(relay, new SimulatedDisk()));
         }
         outdatedCatalog = region.catalog;
         ALL_RELAYS.forEach(relay -> restartRelay(relay, new SimulatedDisk(), Settings.DEFAULTS));
@@ -383,7 +383,7 @@ class RelayReplacementTest {
             context.membership()
                     .observeCatalog(gateway.equals(OUTDATED_GATEWAY) ? outdatedCatalog : region.getLatestCatalog());
             Tick floor = highestRead;
-            new ExchangeClient(context).exchange(Tick.ZERO).thenAccept(observed -> {
+            new ExchangeClient(context).readAndAdvancePoint(Tick.ZERO).thenAccept(observed -> {
                 readCount++;
                 highestRead = Tick.selectNewer(highestRead, observed.tick());
                 if (observed.tick().seqNo() < floor.seqNo()) {

@@ -49,8 +49,8 @@ final class SimulatedRegion {
     static final ShardId SHARD = new ShardId(1, 1, 0);
 
     final Simulation simulation;
-    /** The relays without an entry have no witness. */
-    final Map<String, SimulatedDisk> witnessDisks = new HashMap<>();
+    /** The relays without an entry have no acknowledgement marker. */
+    final Map<String, SimulatedDisk> ackMarkerDisks = new HashMap<>();
 
     final SimulatedNetwork network;
     Catalog catalog;
@@ -165,7 +165,7 @@ final class SimulatedRegion {
         ReadPointService service = ReadPointService.start(
                 context,
                 disk,
-                new WitnessStorage(witnessDisks.get(name), simulation::getNanoTime),
+                new AckMarkerStorage(ackMarkerDisks.get(name), simulation::getNanoTime),
                 task -> context.loop()
                         .schedule(Duration.ofMillis(context.random().nextInt(8)), task),
                 createHomeClient(context),

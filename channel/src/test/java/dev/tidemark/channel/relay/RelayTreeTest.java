@@ -278,7 +278,7 @@ class RelayTreeTest {
         CheckedShard shard = channel.subscribeShard("eu", 0, 1);
         channel.runWrites(Duration.ofSeconds(5));
         channel.waitUntil(shard::isCurrent, SECOND);
-        channel.setReplayFloor(shard.getSeqNo());
+        channel.setMinRetainedSeqNo(shard.getSeqNo());
         channel.network.getProcess("eu-index").pause();
         channel.runWrites(Duration.ofSeconds(12));
         channel.killNode("eu-1");
@@ -313,7 +313,7 @@ class RelayTreeTest {
     @Test
     void reportsGapToShardWithNoRecordJustBeforeTheHole() {
         SimulatedChannel channel = new SimulatedChannel(12, SHORT_RETENTION, 3, "eu").startNodes();
-        channel.setReplayFloor(0);
+        channel.setMinRetainedSeqNo(0);
         CheckedShard shard = channel.subscribeShard("eu", 0, 1_000_000);
         channel.commitBatch(channel.getHistory().addDocuments(1, 10, false));
         channel.waitUntil(() -> channel.isCurrent("eu-3"), SECOND);
@@ -328,7 +328,7 @@ class RelayTreeTest {
     @ValueSource(ints = {1, 2})
     void waitsForRestartingRelayThatHoldsThePosition(int emptyRelayCount) {
         SimulatedChannel channel = new SimulatedChannel(7, SHORT_RETENTION, 3, "eu").startNodes();
-        channel.setReplayFloor(0);
+        channel.setMinRetainedSeqNo(0);
         channel.runWrites(Duration.ofSeconds(10));
         EU_RELAYS.forEach(channel::killNode);
         for (String relay : List.of("eu-1", "eu-3").subList(0, emptyRelayCount)) {

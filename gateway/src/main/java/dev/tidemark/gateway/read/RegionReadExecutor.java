@@ -46,7 +46,8 @@ public final class RegionReadExecutor implements RegionReader {
                 context.loop(),
                 dispatcher,
                 context.settings().get(GatewaySettings.READ_BATCH_INTERVAL),
-                () -> ReadMetrics.timeFuture(context.loop(), metrics.exchange(), exchangeClient.exchange(Tick.ZERO))
+                () -> ReadMetrics.timeFuture(
+                                context.loop(), metrics.exchange(), exchangeClient.readAndAdvancePoint(Tick.ZERO))
                         .thenCompose(point -> {
                             observeLag(point.findLagMs(context.loop().getNanoTime()), home);
                             return createSession(point);

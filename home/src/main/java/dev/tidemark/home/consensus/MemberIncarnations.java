@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the highest known incarnation number of each log node. A node takes a new number for each new {@link
- * MemberWitness}, so a witness with a lower number is one that the node has left on another machine. Every status request
+ * MemberAckMarker}, so an acknowledgement marker with a lower number is one that the node has left on another machine. Every status request
  * and every answer carries the numbers. A change throws {@link UncheckedIOException} if it cannot be stored. Thread-safe.
  */
 public final class MemberIncarnations {

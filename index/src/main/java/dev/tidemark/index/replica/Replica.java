@@ -293,15 +293,15 @@ final class Replica {
     }
 
     private long getMinRetainedSeqNo() {
-        long floorSeqNo = recovery.getMinRetainedSeqNo();
+        long minRetainedSeqNo = recovery.getMinRetainedSeqNo();
         long pointSeqNo = host.getRegion().getPointSeqNo();
         // Until the point is committed, a restart needs the log up to it, also if the recovery has moved past a gap.
         return commitManager
                 .findExactCommit(pointSeqNo)
                 .map(Commit::getSeqNo)
                 .filter(seqNo -> seqNo < pointSeqNo && heldTicks.containsTick(pointSeqNo))
-                .map(seqNo -> Math.min(seqNo, floorSeqNo))
-                .orElse(floorSeqNo);
+                .map(seqNo -> Math.min(seqNo, minRetainedSeqNo))
+                .orElse(minRetainedSeqNo);
     }
 
     private ReplicaStatus.Phase getPhase(boolean holdsTicks) {

@@ -71,13 +71,13 @@ final class ModelRelay {
                 point = tick;
             }
         }
-        long floorSeqNo = statusesByNode.values().stream()
+        long minRetainedSeqNo = statusesByNode.values().stream()
                 .flatMap(statuses -> statuses.values().stream())
                 .mapToLong(ReplicaStatus::minRetainedSeqNo)
                 .min()
                 .orElse(0);
         long retentionSeqNo = getLatestTick().seqNo() - retainedPositionCount;
-        retainedFromSeqNo = Math.max(retainedFromSeqNo, Math.min(floorSeqNo, retentionSeqNo));
+        retainedFromSeqNo = Math.max(retainedFromSeqNo, Math.min(minRetainedSeqNo, retentionSeqNo));
     }
 
     Tick getLatestTick() {

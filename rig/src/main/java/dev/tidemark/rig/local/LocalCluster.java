@@ -6,7 +6,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
-import dev.tidemark.core.runtime.WitnessDirectory;
+import dev.tidemark.core.runtime.AckMarkerDirectory;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.rig.local.ClusterDirectory.State;
 import dev.tidemark.rig.wan.WanCommand;
@@ -336,12 +336,12 @@ public final class LocalCluster implements AutoCloseable {
         directory
                 .findState()
                 .ifPresent(state ->
-                        state.topology().nodes().forEach(node -> deleteWitness(state.clusterId(), node.name())));
+                        state.topology().nodes().forEach(node -> deleteAckMarker(state.clusterId(), node.name())));
     }
 
-    private static void deleteWitness(String clusterId, String node) {
+    private static void deleteAckMarker(String clusterId, String node) {
         try {
-            IOUtils.rm(WitnessDirectory.resolvePath(clusterId, node));
+            IOUtils.rm(AckMarkerDirectory.resolvePath(clusterId, node));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

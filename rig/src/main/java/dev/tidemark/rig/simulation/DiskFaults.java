@@ -22,7 +22,7 @@ final class DiskFaults {
     }
 
     /** What a node leaves on a machine from which it moves. */
-    private record Machine(NodeDisks disks, SimulatedDisk witnessDisk) {}
+    private record Machine(NodeDisks disks, SimulatedDisk ackMarkerDisk) {}
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -46,8 +46,8 @@ final class DiskFaults {
         // The remaining disks hold only synced data, so any generator copies them exactly.
         earlierMachines.put(
                 node.getSpec().name(),
-                new Machine(remainingDisks.copyAfterPowerLoss(new SplittableRandom(0)), node.getWitnessDisk()));
-        node.setWitnessDisk(new SimulatedDisk());
+                new Machine(remainingDisks.copyAfterPowerLoss(new SplittableRandom(0)), node.getAckMarkerDisk()));
+        node.setAckMarkerDisk(new SimulatedDisk());
         node.killProcess(remainingDisks);
     }
 
@@ -58,14 +58,14 @@ final class DiskFaults {
         }
     }
 
-    /** Kills the process and restores its backup, if the limit allows it. After a power loss, a relay returns to its earlier machine instead, whose witness matches the old disk. */
+    /** Kills the process and restores its backup, if the limit allows it. After a power loss, a relay returns to its earlier machine instead, whose acknowledgement marker matches the old disk. */
     void restoreBackup(SimulatedNode node) {
         NodeDisks backup = backups.get(node.getSpec().name());
         if (backup != null && tryLoseRegister(node, RegisterLoss.OLD)) {
             Machine earlierMachine = earlierMachines.remove(node.getSpec().name());
             if (earlierMachine != null) {
                 backup = earlierMachine.disks();
-                node.setWitnessDisk(earlierMachine.witnessDisk());
+                node.setAckMarkerDisk(earlierMachine.ackMarkerDisk());
             }
             node.killProcess(backup.copyAfterPowerLoss(random));
         }

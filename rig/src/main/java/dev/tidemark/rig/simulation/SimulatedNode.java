@@ -1,8 +1,8 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.channel.readpoint.AckMarkerStorage;
 import dev.tidemark.channel.readpoint.ReadPointService;
 import dev.tidemark.channel.readpoint.RelayObserver;
-import dev.tidemark.channel.readpoint.WitnessStorage;
 import dev.tidemark.channel.relay.QueuedRelayObserver;
 import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.channel.uplink.LinkStatus;
@@ -30,7 +30,7 @@ final class SimulatedNode {
     private final Throughput cpu;
     private final Throughput disk;
     private NodeDisks disks;
-    private SimulatedDisk witnessDisk = new SimulatedDisk();
+    private SimulatedDisk ackMarkerDisk = new SimulatedDisk();
     private boolean slowDisk;
 
     /** Incomplete while the disk of the index role hangs. */
@@ -108,13 +108,13 @@ final class SimulatedNode {
         return Optional.ofNullable(gateway);
     }
 
-    SimulatedDisk getWitnessDisk() {
-        return witnessDisk;
+    SimulatedDisk getAckMarkerDisk() {
+        return ackMarkerDisk;
     }
 
     /** Replaces the shared memory of the next process, as a reboot or a move to another machine does. */
-    void setWitnessDisk(SimulatedDisk newWitnessDisk) {
-        witnessDisk = newWitnessDisk;
+    void setAckMarkerDisk(SimulatedDisk newAckMarkerDisk) {
+        ackMarkerDisk = newAckMarkerDisk;
     }
 
     /** Kills the process. The next one starts on {@code remainingDisks}. */
@@ -166,7 +166,7 @@ final class SimulatedNode {
                                 ReadPointService.start(
                                         context,
                                         disks.register,
-                                        new WitnessStorage(witnessDisk, cluster.getSimulation()::getNanoTime),
+                                        new AckMarkerStorage(ackMarkerDisk, cluster.getSimulation()::getNanoTime),
                                         diskExecutor,
                                         home,
                                         link),

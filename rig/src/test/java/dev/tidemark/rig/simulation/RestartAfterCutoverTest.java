@@ -25,7 +25,7 @@ class RestartAfterCutoverTest {
         workload.startClients();
         cluster.getSimulation().runFor(Duration.ofSeconds(1));
         nodes.stream().filter(node -> !node.getSpec().name().endsWith("-3")).forEach(SimulatedNode::startProcess);
-        // Two relays without witnesses wait for this long before they vote.
+        // Two relays without acknowledgement markers wait for this long before they vote.
         cluster.getSimulation().runFor(Duration.ofSeconds(31));
         assertThat(cluster.waitUntil(
                         () -> points.getPoint(SizedRegion.NAME).seqNo() > cutoverSeqNo, Duration.ofSeconds(10)))

@@ -133,7 +133,7 @@ final class Connections {
         Peer peer = peers.get(name);
         if (peer != null
                 && System.nanoTime() - primedNanos >= PRIME_INTERVAL_NANOS
-                && peer.primeStripe(bytesPerSecond)) {
+                && peer.warmCongestionWindow(bytesPerSecond)) {
             primedNanos = System.nanoTime();
         }
     }

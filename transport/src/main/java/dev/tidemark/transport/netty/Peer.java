@@ -103,7 +103,7 @@ final class Peer {
     }
 
     /** Primes the first live connection that needs it for its share of {@code bytesPerSecond}; false if none does. */
-    boolean primeStripe(long bytesPerSecond) {
+    boolean warmCongestionWindow(long bytesPerSecond) {
         List<Dialer> dialers = listDialers(Lane.LIVE);
         for (Dialer dialer : dialers) {
             Connection connection = dialer.acquireConnection();

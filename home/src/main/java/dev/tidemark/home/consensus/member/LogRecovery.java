@@ -3,15 +3,15 @@ package dev.tidemark.home.consensus.member;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.consensus.MemberAckMarker.AcknowledgedState;
 import dev.tidemark.home.consensus.MemberId;
 import dev.tidemark.home.consensus.MemberIdentity;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberIncarnations;
 import dev.tidemark.home.consensus.MemberStatus;
-import dev.tidemark.home.consensus.MemberWitness.Promises;
 import dev.tidemark.home.consensus.StatusRound;
+import dev.tidemark.home.consensus.VoteLowerBounds;
 import dev.tidemark.home.consensus.ratis.RestoredGroup;
 import dev.tidemark.transport.RelayTopologyPoll;
 import dev.tidemark.transport.RoleContext;
@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * looks like a current one, so the node has three safe choices, of which it takes the first that is possible:
  *
  * <ul>
- *   <li>Keep its member id, with the floors of its {@code MemberWitness}. A witness lacks the promises that the
+ *   <li>Keep its member id, with the floors of its {@code MemberAckMarker}. An acknowledgement marker lacks the promises that the
  *       member has made on another machine, so a majority must know no later {@linkplain MemberIncarnations incarnation}.
  *   <li>Keep its member id, after hearing from <em>every</em> member twice. Each vote and acknowledgement that it may have
  *       forgotten was given to one of them, so their terms and logs bound its promises. A majority does not: the
@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  *
  * <p>If a majority has rebooted on old disks, no node knows the terms of the history that those disks have lost. So a node that
- * has neither a witness nor an active majority raises its term floor to the wall clock; see {@code LogStorage.skipAbandonedTerms}.
+ * has neither an acknowledgement marker nor an active majority raises its term floor to the wall clock; see {@code LogStorage.skipAbandonedTerms}.
  *
  * <p>Confined to the context's event loop.
  */
@@ -50,18 +50,18 @@ final class LogRecovery {
     /** Receives the decisions. Founding or joining a group ends the recovery. */
     interface Listener {
         /** The node is a founder of {@code group}. It must recover again as a member: it may have been one before. */
-        void foundGroup(Group group);
+        void bootstrapGroup(Group group);
 
         /** The node must rejoin under {@code identity}; it has caught up once it has applied {@code leaderPosition}. */
         void joinGroup(MemberIdentity identity, boolean keepLog, LogPosition leaderPosition);
 
         /** The node may act under its id. Called again whenever the log floor falls, until {@link #stopRounds}. */
-        void resumeMember(long incarnation, Floors floors);
+        void resumeMember(long incarnation, VoteLowerBounds floors);
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
-    private static final Duration WITNESS_DELAY = Duration.ofSeconds(1);
+    private static final Duration ACK_MARKER_DELAY = Duration.ofSeconds(1);
     private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final RoleContext context;
@@ -75,12 +75,12 @@ final class LogRecovery {
     private final Set<String> reportedNodes = new TreeSet<>();
 
     /** Null once it is known to be invalid. */
-    private @Nullable Promises witness;
+    private @Nullable AcknowledgedState ackMarker;
 
-    private @Nullable Floors firstRoundFloors;
-    private @Nullable Floors floors;
+    private @Nullable VoteLowerBounds firstRoundBounds;
+    private @Nullable VoteLowerBounds floors;
 
-    /** The incarnation number of the witness, or the one that this recovery has taken, or -1. */
+    /** The incarnation number of the acknowledgement marker, or the one that this recovery has taken, or -1. */
     private long incarnation;
 
     private long lastWarningNanos;
@@ -90,7 +90,7 @@ final class LogRecovery {
             RoleContext context,
             MemberIncarnations incarnations,
             boolean forced,
-            @Nullable Promises witness,
+            @Nullable AcknowledgedState ackMarker,
             LongUnaryOperator termSkip,
             Listener listener) {
         this.context = context;
@@ -98,8 +98,8 @@ final class LogRecovery {
         this.loop = context.loop();
         this.forced = forced;
         this.incarnations = incarnations;
-        this.witness = witness;
-        this.incarnation = witness == null ? -1 : witness.incarnation();
+        this.ackMarker = ackMarker;
+        this.incarnation = ackMarker == null ? -1 : ackMarker.incarnation();
         this.startNanos = loop.getNanoTime();
         this.listener = listener;
         this.relayPoll = new RelayTopologyPoll(context);
@@ -111,11 +111,11 @@ final class LogRecovery {
             RoleContext context,
             MemberIncarnations incarnations,
             boolean forced,
-            @Nullable Promises witness,
+            @Nullable AcknowledgedState ackMarker,
             LongUnaryOperator termSkip,
             Listener listener) {
         LogRecovery recovery =
-                new LogRecovery(context, incarnations, forced, forced ? null : witness, termSkip, listener);
+                new LogRecovery(context, incarnations, forced, forced ? null : ackMarker, termSkip, listener);
         recovery.startRound();
         return recovery;
     }
@@ -156,7 +156,7 @@ final class LogRecovery {
             if (group != null
                     && own.identity().damage() == null
                     && group.founders().contains(own.identity().id())) {
-                foundGroup(group);
+                bootstrapGroup(group);
                 return;
             }
         }
@@ -197,17 +197,17 @@ final class LogRecovery {
         boolean complete = !memberNodes.isEmpty() && unresponsiveNodes.isEmpty();
         boolean mayBeRolledBack =
                 !best.lastPosition().equals(LogPosition.NONE) && !round.hasActiveMajority(best.members());
-        Promises promises = floors == null
+        AcknowledgedState acknowledged = floors == null
                         && incarnation == incarnations.getNumber(context.node().name())
-                ? witness
+                ? ackMarker
                 : null;
-        if (promises != null && 2 * countAnswers(answers, memberNodes) > memberNodes.size()) {
-            if (complete || loop.getNanoTime() - startNanos >= WITNESS_DELAY.toNanos()) {
-                LOG.info("recovering from the witness");
-                floors = promises.floors();
+        if (acknowledged != null && 2 * countAnswers(answers, memberNodes) > memberNodes.size()) {
+            if (complete || loop.getNanoTime() - startNanos >= ACK_MARKER_DELAY.toNanos()) {
+                LOG.info("recovering from the acknowledgement marker");
+                floors = acknowledged.floors();
                 listener.resumeMember(incarnation, floors);
             }
-        } else if (promises != null) {
+        } else if (acknowledged != null) {
             warnPeriodically("cannot vote before a majority of " + memberNodes + " answers with a usable log");
         } else if (complete && mayBeRolledBack && floors == null && !forced) {
             findTopologyBlocker(best, round)
@@ -264,9 +264,10 @@ final class LogRecovery {
     private void acceptCompleteRound(List<MemberStatus> answers, boolean mayBeRolledBack) {
         if (floors == null
                 && incarnation != incarnations.getNumber(context.node().name())) {
-            // The next two rounds store the number on every member, which invalidates any witness on another machine.
-            firstRoundFloors = null;
-            witness = null;
+            // The next two rounds store the number on every member, which invalidates any acknowledgement marker on
+            // another machine.
+            firstRoundBounds = null;
+            ackMarker = null;
             try {
                 incarnation = incarnations.incrementNumber(context.node().name());
             } catch (UncheckedIOException e) {
@@ -274,23 +275,23 @@ final class LogRecovery {
             }
             return;
         }
-        Floors reported = firstRoundFloors == null ? Floors.NONE : firstRoundFloors;
+        VoteLowerBounds reported = firstRoundBounds == null ? VoteLowerBounds.NONE : firstRoundBounds;
         for (MemberStatus answer : answers) {
             reported = reported.raiseTo(answer.term(), answer.lastPosition());
         }
-        if (witness != null && witness.confirmedLog().compareTo(reported.log()) > 0) {
-            warnPeriodically("has confirmed the log through " + witness.confirmedLog() + ", but the best log ends at "
+        if (ackMarker != null && ackMarker.confirmedLog().compareTo(reported.log()) > 0) {
+            warnPeriodically("has confirmed the log through " + ackMarker.confirmedLog() + ", but the best log ends at "
                     + reported.log() + ", so it does not vote. Restore a current disk, or accept the loss of those"
                     + " entries with the option --force-recovery");
-            reported = reported.raiseTo(0, witness.confirmedLog());
+            reported = reported.raiseTo(0, ackMarker.confirmedLog());
         }
         // In one round, a node can answer before it receives an entry or a vote, and the other holder after it has
         // lost its disk. The next round polls the first node again.
-        if (firstRoundFloors == null) {
-            firstRoundFloors = reported;
+        if (firstRoundBounds == null) {
+            firstRoundBounds = reported;
             return;
         }
-        firstRoundFloors = null;
+        firstRoundBounds = null;
         if (floors == null) {
             floors = mayBeRolledBack
                     ? reported.raiseTo(termSkip.applyAsLong(reported.log().term()), LogPosition.NONE)
@@ -299,14 +300,14 @@ final class LogRecovery {
         } else if (reported.log().compareTo(floors.log()) < 0) {
             // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any two
             // complete rounds bound the forgotten acknowledgements.
-            floors = new Floors(floors.term(), reported.log());
+            floors = new VoteLowerBounds(floors.term(), reported.log());
             listener.resumeMember(incarnation, floors);
         }
     }
 
-    private void foundGroup(Group group) {
+    private void bootstrapGroup(Group group) {
         stopRounds();
-        listener.foundGroup(group);
+        listener.bootstrapGroup(group);
     }
 
     private void joinLeader(MemberStatus leader, boolean keepLog) {

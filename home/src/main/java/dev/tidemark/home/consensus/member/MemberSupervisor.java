@@ -8,19 +8,19 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.StateFile.CorruptFileException;
 import dev.tidemark.core.runtime.UnreadableFileException;
 import dev.tidemark.home.consensus.CheckpointDownload.InsufficientSpaceException;
-import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.consensus.MemberAckMarker;
+import dev.tidemark.home.consensus.MemberAckMarker.AcknowledgedState;
 import dev.tidemark.home.consensus.MemberId;
 import dev.tidemark.home.consensus.MemberIdentity;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberIncarnations;
 import dev.tidemark.home.consensus.MemberStatus;
-import dev.tidemark.home.consensus.MemberWitness;
-import dev.tidemark.home.consensus.MemberWitness.Promises;
 import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.home.consensus.StateMachineDriver;
 import dev.tidemark.home.consensus.StatusRound;
 import dev.tidemark.home.consensus.TermSkip;
+import dev.tidemark.home.consensus.VoteLowerBounds;
 import dev.tidemark.home.consensus.member.MemberState.AwaitingReopen;
 import dev.tidemark.home.consensus.member.MemberState.CatchingUp;
 import dev.tidemark.home.consensus.member.MemberState.Closed;
@@ -77,7 +77,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private final EventLoop downloadLoop;
     private final CheckpointReceiver checkpointReceiver;
     private final LogRetention retention;
-    private final MemberWitness witness;
+    private final MemberAckMarker ackMarker;
     private final LeaderMaintenance leaderMaintenance;
     private final RemovalDetector removalDetector;
     private final RaftTimeouts timeouts;
@@ -120,7 +120,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         this.driver = driver;
         this.downloadLoop = downloadLoop;
         this.checkpointReceiver = new CheckpointReceiver(context, driver, timeouts, getSpoolDirectory());
-        this.witness = new MemberWitness(context.settings());
+        this.ackMarker = new MemberAckMarker(context.settings());
         this.retention = LogRetention.fromSettings(context.settings());
         this.leaderMaintenance = new LeaderMaintenance(context, driver, incarnations, timeouts);
         this.removalDetector = new RemovalDetector(context);
@@ -176,7 +176,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
                             if (states.getState() instanceof Empty(MemberIdentity identity)
                                     && group.founders().contains(identity.id())) {
                                 firstHistory = request.firstHistory();
-                                foundGroup(group);
+                                bootstrapGroup(group);
                             }
                             if (findMember()
                                     .filter(current ->
@@ -199,7 +199,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     @Override
-    public void foundGroup(Group group) {
+    public void bootstrapGroup(Group group) {
         runStep(() -> {
             MemberId id = ((Empty) states.getState()).identity().id();
             stopServer();
@@ -220,16 +220,16 @@ final class MemberSupervisor implements LogRecovery.Listener {
             }
             storage.writeIdentity(identity);
             forced = false;
-            witness.startRecording(
-                    identity, incarnations.getNumber(context.node().name()), Floors.NONE);
+            ackMarker.startRecording(
+                    identity, incarnations.getNumber(context.node().name()), VoteLowerBounds.NONE);
             RatisMember started = startServer(identity);
-            started.admitMember(Floors.NONE);
+            started.admitMember(VoteLowerBounds.NONE);
             states.transitionTo(new CatchingUp(started, leaderPosition));
         });
     }
 
     @Override
-    public void resumeMember(long incarnation, Floors floors) {
+    public void resumeMember(long incarnation, VoteLowerBounds floors) {
         RatisMember current = findMember().orElseThrow();
         if (current.findHistoryConflict().isPresent()) {
             return;
@@ -237,8 +237,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
         LOG.info("member {} resumes with {}", current.getIdentity().id(), floors);
         forced = false;
         runStep(() -> {
-            if (current.getFloors() == null) {
-                witness.startRecording(current.getIdentity(), incarnation, floors);
+            if (current.getVoteLowerBounds() == null) {
+                ackMarker.startRecording(current.getIdentity(), incarnation, floors);
             }
             current.admitMember(floors);
             states.transitionTo(new CatchingUp(current, floors.log()));
@@ -270,13 +270,15 @@ final class MemberSupervisor implements LogRecovery.Listener {
             startServer(identity);
         }
         readErrorMonitor = null;
-        Promises promises = witness.findPromises(identity).orElse(null);
-        // A disk from before the last reboot has a lower number than the witness. A restored one has none, and starts
+        AcknowledgedState acknowledged =
+                ackMarker.findAcknowledgedState(identity).orElse(null);
+        // A disk from before the last reboot has a lower number than the acknowledgement marker. A restored one has
+        // none, and starts
         // anew.
-        if (promises != null && incarnations.getNumber(context.node().name()) > 0) {
-            incarnations.raiseNumbers(Map.of(context.node().name(), promises.incarnation()));
+        if (acknowledged != null && incarnations.getNumber(context.node().name()) > 0) {
+            incarnations.raiseNumbers(Map.of(context.node().name(), acknowledged.incarnation()));
         }
-        recovery = LogRecovery.startRounds(context, incarnations, forced, promises, TermSkip::computeTerm, this);
+        recovery = LogRecovery.startRounds(context, incarnations, forced, acknowledged, TermSkip::computeTerm, this);
     }
 
     private MemberIdentity loadIdentity() throws IOException {
@@ -295,7 +297,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             MemberId id = storage.findConfiguredId(node).orElse(identity.id());
             identity = new MemberIdentity(id, stored.get().group(), stored.get().damage());
             // The operator has accepted the loss of the entries that no remaining disk holds.
-            witness.deletePromises();
+            ackMarker.deleteAcknowledgedState();
             if (identity.group() != null) {
                 storage.skipAbandonedTerms(identity.group());
             }
@@ -314,7 +316,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private RatisMember startServer(MemberIdentity identity) throws IOException {
         Optional<String> fenceReason = storage.readFence();
         RatisMember started =
-                new RatisMember(context, identity, storage, driver, witness, timeouts, this::fetchCheckpoint);
+                new RatisMember(context, identity, storage, driver, ackMarker, timeouts, this::fetchCheckpoint);
         fenceReason.ifPresent(started::excludeFromGroup);
         try {
             started.startServer();
@@ -391,7 +393,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         if (states.getState() instanceof CatchingUp catchingUp
                 && following
                 && !current.equals(bypassedMember)
-                && current.getFloors() != null
+                && current.getVoteLowerBounds() != null
                 && current.findLeader().isPresent()
                 && current.listStableMembers().contains(current.getIdentity().id())
                 && driver.getAppliedPosition().compareTo(catchingUp.target()) >= 0
@@ -500,15 +502,16 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     /** Runs {@code change} without a server. The member needs no recovery, because this process has recorded its promises. */
     private void restartAfter(RatisMember requester, IORunnable change) throws IOException {
-        Floors initialFloors = requester.getFloors();
-        if (isRunning(requester) && initialFloors != null) {
+        VoteLowerBounds initialBounds = requester.getVoteLowerBounds();
+        if (isRunning(requester) && initialBounds != null) {
             MemberState previous = states.getState();
             stopServer();
             // Ratis continues after it has failed to store its term, so its files may lack a promise.
-            Promises promises = witness.findPromises(requester.getIdentity()).orElseThrow();
+            AcknowledgedState acknowledged =
+                    ackMarker.findAcknowledgedState(requester.getIdentity()).orElseThrow();
             change.run();
             RatisMember started = startServer(requester.getIdentity());
-            started.admitMember(initialFloors.raiseTo(promises.floors().term(), promises.confirmedLog()));
+            started.admitMember(initialBounds.raiseTo(acknowledged.floors().term(), acknowledged.confirmedLog()));
             states.transitionTo(
                     previous instanceof CatchingUp catchingUp
                             ? new CatchingUp(started, catchingUp.target())

@@ -1,8 +1,8 @@
 package dev.tidemark.home.consensus.ratis;
 
-import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LogPosition;
-import dev.tidemark.home.consensus.MemberWitness;
+import dev.tidemark.home.consensus.MemberAckMarker;
+import dev.tidemark.home.consensus.VoteLowerBounds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -29,7 +29,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Filters one member's Raft traffic: none passes before recovery, and afterwards only what the {@link Floors} allow.
+ * Filters one member's Raft traffic: none passes before recovery, and afterwards only what the {@link VoteLowerBounds} allow.
  * Thread-safe.
  */
 final class MemberGuard {
@@ -38,10 +38,10 @@ final class MemberGuard {
 
     private final RaftPeerId peerId;
     private final RaftGroupId groupId;
-    private final MemberWitness witness;
+    private final MemberAckMarker ackMarker;
     private final Function<LogPosition, CompletableFuture<Boolean>> syncWaiter;
     private final Supplier<LogPosition> appliedPosition;
-    private volatile @Nullable Floors floors;
+    private volatile @Nullable VoteLowerBounds floors;
     private volatile boolean blocked;
     private volatile @Nullable String historyConflict;
     private volatile long contactNanos = System.nanoTime();
@@ -52,20 +52,20 @@ final class MemberGuard {
     MemberGuard(
             RaftPeerId peerId,
             RaftGroupId groupId,
-            MemberWitness witness,
+            MemberAckMarker ackMarker,
             Function<LogPosition, CompletableFuture<Boolean>> syncWaiter,
             Supplier<LogPosition> appliedPosition) {
         this.appliedPosition = appliedPosition;
         this.syncWaiter = syncWaiter;
-        this.witness = witness;
+        this.ackMarker = ackMarker;
         this.peerId = peerId;
         this.groupId = groupId;
     }
 
     /** A further call may lower the log floor, but not the term floor. */
-    synchronized void admitMember(Floors newFloors) {
-        Floors current = floors;
-        floors = current == null ? newFloors : newFloors.raiseTo(current.term(), LogPosition.NONE);
+    synchronized void admitMember(VoteLowerBounds newBounds) {
+        VoteLowerBounds current = floors;
+        floors = current == null ? newBounds : newBounds.raiseTo(current.term(), LogPosition.NONE);
     }
 
     /** Passes no further traffic. Ratis closes its log before its port. */
@@ -84,7 +84,7 @@ final class MemberGuard {
     }
 
     @Nullable
-    Floors getFloors() {
+    VoteLowerBounds getVoteLowerBounds() {
         return blocked ? null : floors;
     }
 
@@ -106,7 +106,7 @@ final class MemberGuard {
 
     /** Checks a vote request that this member receives or sends. */
     void checkCandidate(RequestVoteRequestProto request) throws IOException {
-        Floors current = requireFloors();
+        VoteLowerBounds current = requireVoteLowerBounds();
         LogPosition log = new LogPosition(
                 request.getCandidateLastEntry().getTerm(),
                 request.getCandidateLastEntry().getIndex());
@@ -115,18 +115,18 @@ final class MemberGuard {
                     + " candidate has term " + request.getCandidateTerm() + " and log " + log);
         }
         if (!request.getPreVote()) {
-            witness.recordPromise(request.getCandidateTerm(), LogPosition.NONE);
+            ackMarker.recordAcknowledgement(request.getCandidateTerm(), LogPosition.NONE);
         }
     }
 
     /** Ratis ignores the recipient, so a leader would count a new member's replies for the id that it replaces. */
-    Floors checkRecipient(RaftRpcRequestProto request) throws IOException {
+    VoteLowerBounds checkRecipient(RaftRpcRequestProto request) throws IOException {
         if (!request.getReplyId().equals(peerId.toByteString())
                 || !request.getRaftGroupId().getId().equals(groupId.toByteString())) {
             throw new ServerNotReadyException(
                     peerId + " received a request for " + request.getReplyId().toStringUtf8());
         }
-        return requireFloors();
+        return requireVoteLowerBounds();
     }
 
     void checkInstallSnapshot(InstallSnapshotRequestProto request) throws IOException {
@@ -141,7 +141,7 @@ final class MemberGuard {
      */
     synchronized RequestVoteReplyProto requestVote(RaftServer server, RequestVoteRequestProto request)
             throws IOException {
-        Floors current = checkRecipient(request.getServerRequest());
+        VoteLowerBounds current = checkRecipient(request.getServerRequest());
         checkCandidate(request);
         RaftServer.Division division = server.getDivision(groupId);
         LeaderCommit lastCommit = leaderCommit;
@@ -168,14 +168,14 @@ final class MemberGuard {
 
     synchronized CompletableFuture<AppendEntriesReplyProto> appendEntries(
             RaftServer server, AppendEntriesRequestProto request) throws IOException {
-        Floors current = checkRecipient(request.getServerRequest());
+        VoteLowerBounds current = checkRecipient(request.getServerRequest());
         if (!current.allowsLeader(request.getLeaderTerm())) {
             return CompletableFuture.completedFuture(buildStaleLeaderReply(request, current.term()));
         }
         checkHistory(request);
         contactNanos = System.nanoTime();
         recordLeaderCommit(request);
-        witness.recordPromise(request.getLeaderTerm(), LogPosition.NONE);
+        ackMarker.recordAcknowledgement(request.getLeaderTerm(), LogPosition.NONE);
         // Without a previous entry, Ratis would commit a local entry that it has not matched against the leader's.
         CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(
                 request.hasPreviousLog()
@@ -221,7 +221,7 @@ final class MemberGuard {
                 // Only the leader of a later term replaces an entry.
                 return buildStaleLeaderReply(request, request.getLeaderTerm() + 1);
             }
-            witness.recordPromise(request.getLeaderTerm(), position);
+            ackMarker.recordAcknowledgement(request.getLeaderTerm(), position);
             return acknowledgement;
         });
     }
@@ -241,8 +241,8 @@ final class MemberGuard {
         leaderCommit = new LeaderCommit(index, contactNanos);
     }
 
-    private Floors requireFloors() throws IOException {
-        Floors current = getFloors();
+    private VoteLowerBounds requireVoteLowerBounds() throws IOException {
+        VoteLowerBounds current = getVoteLowerBounds();
         if (current == null) {
             throw new ServerNotReadyException(peerId + " is recovering");
         }

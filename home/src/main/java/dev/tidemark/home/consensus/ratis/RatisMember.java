@@ -1,19 +1,19 @@
 package dev.tidemark.home.consensus.ratis;
 
-import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LeaderStallDetector;
 import dev.tidemark.home.consensus.LogIndexes;
 import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.consensus.MemberAckMarker;
 import dev.tidemark.home.consensus.MemberId;
 import dev.tidemark.home.consensus.MemberIdentity;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberStatus;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
-import dev.tidemark.home.consensus.MemberWitness;
 import dev.tidemark.home.consensus.RaftTimeouts;
 import dev.tidemark.home.consensus.StallTimer;
 import dev.tidemark.home.consensus.StateMachineDriver;
 import dev.tidemark.home.consensus.TermAppends;
+import dev.tidemark.home.consensus.VoteLowerBounds;
 import dev.tidemark.home.consensus.ratis.MemberGuard.LeaderCommit;
 import dev.tidemark.transport.RoleContext;
 import java.io.IOException;
@@ -77,7 +77,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     private final LogStorage storage;
     private final StateMachineDriver driver;
     private final CheckpointFetcher checkpointFetcher;
-    private final MemberWitness witness;
+    private final MemberAckMarker ackMarker;
     private final RaftTimeouts timeouts;
     private final MemberGuard guard;
     private final LeaderWatchdog watchdog;
@@ -110,11 +110,11 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
             MemberIdentity identity,
             LogStorage storage,
             StateMachineDriver driver,
-            MemberWitness witness,
+            MemberAckMarker ackMarker,
             RaftTimeouts timeouts,
             CheckpointFetcher checkpointFetcher)
             throws IOException {
-        this.witness = witness;
+        this.ackMarker = ackMarker;
         this.timeouts = timeouts;
         this.context = context;
         this.identity = identity;
@@ -136,7 +136,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
 
         RaftPeerId peerId = RaftPeerId.valueOf(identity.id().toString());
         RaftGroupId groupId = RaftGroupId.valueOf(group.id());
-        guard = new MemberGuard(peerId, groupId, witness, this::awaitSynced, driver::getAppliedPosition);
+        guard = new MemberGuard(peerId, groupId, ackMarker, this::awaitSynced, driver::getAppliedPosition);
         watchdog = new LeaderWatchdog(context, timeouts);
         lagTracker = new CommitLagTracker(timeouts::getElectionTimeout);
         stateMachine = new RatisStateMachine(driver, durablePosition, this);
@@ -185,7 +185,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     }
 
     /** Adopts the term floor first, so that an active member reports it, and campaigns above it. */
-    public void admitMember(Floors floors) throws IOException {
+    public void admitMember(VoteLowerBounds floors) throws IOException {
         raiseTerm(floors.term(), "term floor");
         guard.admitMember(floors);
     }
@@ -200,8 +200,8 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     }
 
     @Nullable
-    public Floors getFloors() {
-        return guard.getFloors();
+    public VoteLowerBounds getVoteLowerBounds() {
+        return guard.getVoteLowerBounds();
     }
 
     /** Ends this server's part in Raft, and keeps its data. */
@@ -246,7 +246,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
         voteConnections.maybeProbeMembers(context.endpoint()::isResponsive);
         if (!campaignDeferred
                 && watchdog.pollCampaign(findLeader().orElse(null), guard.getContactNanos())
-                && getFloors() != null) {
+                && getVoteLowerBounds() != null) {
             LeaderWatchdog.startPreVote(division);
         }
     }
@@ -365,7 +365,11 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
                 .distinct()
                 .toList();
         return new MemberStatus(
-                identity, getFloors() == null ? Activity.INACTIVE : activity, getTerm(), lastPosition, members);
+                identity,
+                getVoteLowerBounds() == null ? Activity.INACTIVE : activity,
+                getTerm(),
+                lastPosition,
+                members);
     }
 
     /** Puts {@code append} into the log, or ends its term. Calls must be serialized. */
@@ -508,7 +512,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
 
     @Override
     public void onEntryCommitted(LogPosition position) {
-        witness.recordPromise(position.term(), position);
+        ackMarker.recordAcknowledgement(position.term(), position);
     }
 
     /** The leader's own log counts toward a commit, which followers may apply before the leader does. */

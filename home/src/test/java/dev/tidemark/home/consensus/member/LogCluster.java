@@ -9,9 +9,9 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.AckMarkerDirectory;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.ThreadEventLoop;
-import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.home.TestPorts;
 import dev.tidemark.home.consensus.MemberId;
 import dev.tidemark.home.consensus.MemberStatus;
@@ -58,7 +58,7 @@ public final class LogCluster implements AutoCloseable {
 
     public final Map<String, String> settings = new HashMap<>();
 
-    boolean hasWitnesses;
+    boolean hasAckMarkers;
 
     private final Path directory;
     private final Map<String, String> regionsByNode;
@@ -171,9 +171,10 @@ public final class LogCluster implements AutoCloseable {
         int port = TestPorts.reservePort();
 
         Map<String, String> nodeSettings = new HashMap<>(settings);
-        if (hasWitnesses) {
+        if (hasAckMarkers) {
             nodeSettings.put(
-                    WitnessDirectory.PATH.key(), getDirectory(name + "-witness").toString());
+                    AckMarkerDirectory.PATH.key(),
+                    getDirectory(name + "-ack-marker").toString());
         }
         RoleContext context = createContext(createSpec(name, port), nodeSettings);
         ListStateMachine state = new ListStateMachine(getDirectory(name).resolve("state"));

@@ -6,9 +6,9 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
-import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LeaderConnectivity;
 import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.consensus.MemberAckMarker.AcknowledgedState;
 import dev.tidemark.home.consensus.MemberId;
 import dev.tidemark.home.consensus.MemberIdentity;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
@@ -17,8 +17,8 @@ import dev.tidemark.home.consensus.MemberStatus;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;
-import dev.tidemark.home.consensus.MemberWitness.Promises;
 import dev.tidemark.home.consensus.StatusRound;
+import dev.tidemark.home.consensus.VoteLowerBounds;
 import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
@@ -48,7 +48,7 @@ class LogRecoveryTest {
         assertThat(scenario.startRecovery(0, false)).isEmpty();
 
         scenario.reportMember(2, Activity.INACTIVE, 3, new LogPosition(3, 20));
-        assertThat(scenario.runRounds()).containsExactly(new Floors(5, new LogPosition(3, 20)));
+        assertThat(scenario.runRounds()).containsExactly(new VoteLowerBounds(5, new LogPosition(3, 20)));
     }
 
     @Property(tries = 20, seed = SEED)
@@ -63,7 +63,8 @@ class LogRecoveryTest {
         scenario.reportMember(1, Activity.INACTIVE, 2, new LogPosition(1, 7));
 
         assertThat(scenario.runRounds())
-                .containsExactly(new Floors(1, new LogPosition(1, 9)), new Floors(1, new LogPosition(1, 7)));
+                .containsExactly(
+                        new VoteLowerBounds(1, new LogPosition(1, 9)), new VoteLowerBounds(1, new LogPosition(1, 7)));
     }
 
     @Property(tries = 20, seed = SEED)
@@ -74,7 +75,7 @@ class LogRecoveryTest {
         scenario.reportMember(2, Activity.FOLLOWING, 1, new LogPosition(1, 5));
         scenario.afterAnswerOfNode2 = () -> scenario.reportMember(2, Activity.FOLLOWING, 2, new LogPosition(2, 6));
 
-        assertThat(scenario.startRecovery(0, false)).containsExactly(new Floors(2, new LogPosition(2, 6)));
+        assertThat(scenario.startRecovery(0, false)).containsExactly(new VoteLowerBounds(2, new LogPosition(2, 6)));
     }
 
     @Property(tries = 20, seed = SEED)
@@ -102,7 +103,7 @@ class LogRecoveryTest {
         assertThat(scenario.startRecovery(0, true)).isEmpty();
 
         scenario.reportMember(1, Activity.FOLLOWING, 2, new LogPosition(1, 9));
-        assertThat(scenario.runRounds()).containsExactly(new Floors(2, new LogPosition(1, 9)));
+        assertThat(scenario.runRounds()).containsExactly(new VoteLowerBounds(2, new LogPosition(1, 9)));
     }
 
     @Property(tries = 20, seed = SEED)
@@ -132,41 +133,42 @@ class LogRecoveryTest {
     }
 
     @Property(tries = 20, seed = SEED)
-    void neverVotesBelowTheEntriesThatItsWitnessHasConfirmed(@ForAll long seed) {
+    void neverVotesBelowTheEntriesThatItsAckMarkerHasConfirmed(@ForAll long seed) {
         Scenario scenario = new Scenario(seed, 3);
         IntStream.range(0, 3).forEach(node -> scenario.reportMember(node, Activity.INACTIVE, 1, new LogPosition(1, 5)));
-        scenario.setWitness(new Floors(1, new LogPosition(1, 12)), new LogPosition(1, 9));
+        scenario.setAckMarker(new VoteLowerBounds(1, new LogPosition(1, 12)), new LogPosition(1, 9));
         assertThat(scenario.startRecovery(0, false))
-                .containsExactly(new Floors(1, new LogPosition(1, 12)), new Floors(1, new LogPosition(1, 9)));
+                .containsExactly(
+                        new VoteLowerBounds(1, new LogPosition(1, 12)), new VoteLowerBounds(1, new LogPosition(1, 9)));
     }
 
     @Property(tries = 20, seed = SEED)
-    void forcedRecoveryIgnoresTheWitness(@ForAll long seed) {
+    void forcedRecoveryIgnoresTheAckMarker(@ForAll long seed) {
         Scenario scenario = new Scenario(seed, 3);
         IntStream.range(0, 3).forEach(node -> scenario.reportMember(node, Activity.INACTIVE, 1, new LogPosition(1, 5)));
-        scenario.setWitness(new Floors(1, new LogPosition(1, 9)), new LogPosition(1, 9));
-        assertThat(scenario.startRecovery(0, true)).containsExactly(new Floors(1, new LogPosition(1, 5)));
+        scenario.setAckMarker(new VoteLowerBounds(1, new LogPosition(1, 9)), new LogPosition(1, 9));
+        assertThat(scenario.startRecovery(0, true)).containsExactly(new VoteLowerBounds(1, new LogPosition(1, 5)));
     }
 
     @Property(tries = 20, seed = SEED)
-    void prefersItsWitnessToTheUncommittedTailOfTheLeader(@ForAll long seed) {
+    void prefersItsAckMarkerToTheUncommittedTailOfTheLeader(@ForAll long seed) {
         Scenario scenario = new Scenario(seed, 3);
         scenario.reportMember(0, Activity.INACTIVE, 1, new LogPosition(1, 5));
         scenario.reportMember(1, Activity.LEADING, 1, new LogPosition(1, 9));
         scenario.reportMember(2, Activity.INACTIVE, 1, new LogPosition(1, 5));
-        scenario.setWitness(new Floors(1, new LogPosition(1, 5)), new LogPosition(1, 5));
-        assertThat(scenario.startRecovery(0, false)).containsExactly(new Floors(1, new LogPosition(1, 5)));
+        scenario.setAckMarker(new VoteLowerBounds(1, new LogPosition(1, 5)), new LogPosition(1, 5));
+        assertThat(scenario.startRecovery(0, false)).containsExactly(new VoteLowerBounds(1, new LogPosition(1, 5)));
     }
 
     @Property(tries = 20, seed = SEED)
-    void prefersItsWitnessToANewId(@ForAll long seed) {
+    void prefersItsAckMarkerToANewId(@ForAll long seed) {
         Scenario scenario = new Scenario(seed, 5);
         scenario.reportMember(0, Activity.INACTIVE, 2, new LogPosition(2, 5));
         scenario.reportMember(1, Activity.LEADING, 2, new LogPosition(2, 9));
         scenario.reportMember(2, Activity.FOLLOWING, 2, new LogPosition(2, 9));
         scenario.reportMember(3, Activity.FOLLOWING, 2, new LogPosition(2, 9));
-        scenario.setWitness(new Floors(2, new LogPosition(2, 5)), new LogPosition(2, 5));
-        assertThat(scenario.startRecovery(0, false)).containsExactly(new Floors(2, new LogPosition(2, 5)));
+        scenario.setAckMarker(new VoteLowerBounds(2, new LogPosition(2, 5)), new LogPosition(2, 5));
+        assertThat(scenario.startRecovery(0, false)).containsExactly(new VoteLowerBounds(2, new LogPosition(2, 5)));
     }
 
     @Property(tries = 20, seed = SEED)
@@ -178,7 +180,8 @@ class LogRecoveryTest {
         scenario.reportMember(1, Activity.FOLLOWING, 2, log);
         scenario.reportMember(2, hasActiveMajority ? Activity.LEADING : Activity.INACTIVE, 2, log);
 
-        assertThat(scenario.startRecovery(0, false)).containsExactly(new Floors(hasActiveMajority ? 2 : 1_000, log));
+        assertThat(scenario.startRecovery(0, false))
+                .containsExactly(new VoteLowerBounds(hasActiveMajority ? 2 : 1_000, log));
     }
 
     /** Nodes that report a given status, and the decisions of those that recover. */
@@ -189,7 +192,7 @@ class LogRecoveryTest {
         private final Map<Integer, MemberStatus> statuses = new HashMap<>();
         private final List<Object> decisions = new ArrayList<>();
         private Group group;
-        private @Nullable Promises witness;
+        private @Nullable AcknowledgedState ackMarker;
         private long wallClockMillis;
         private Runnable afterAnswerOfNode2 = () -> {};
 
@@ -210,9 +213,9 @@ class LogRecoveryTest {
             reportStatus(node, new MemberStatus(identity, activity, term, log, group.founders()));
         }
 
-        void setWitness(Floors floors, LogPosition confirmedLog) {
-            witness =
-                    new Promises(MemberIdentity.ofMember(group.founders().getFirst(), group), 0, floors, confirmedLog);
+        void setAckMarker(VoteLowerBounds floors, LogPosition confirmedLog) {
+            ackMarker = new AcknowledgedState(
+                    MemberIdentity.ofMember(group.founders().getFirst(), group), 0, floors, confirmedLog);
         }
 
         void reportEmpty(int node, boolean damaged) {
@@ -225,7 +228,7 @@ class LogRecoveryTest {
                     Objects.requireNonNull(contexts.get(node)),
                     new MemberIncarnations(new SimulatedDisk()),
                     forced,
-                    witness,
+                    ackMarker,
                     _ -> wallClockMillis,
                     this);
             return runRounds();
@@ -249,7 +252,7 @@ class LogRecoveryTest {
         }
 
         @Override
-        public void foundGroup(Group founded) {
+        public void bootstrapGroup(Group founded) {
             decisions.add(founded.founders());
         }
 
@@ -260,7 +263,7 @@ class LogRecoveryTest {
         }
 
         @Override
-        public void resumeMember(long incarnation, Floors floors) {
+        public void resumeMember(long incarnation, VoteLowerBounds floors) {
             decisions.add(floors);
         }
 

@@ -25,10 +25,10 @@ class LogRestartTest {
     /** Plain Raft elects one of the two nodes that lack the writes, and loses them. */
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-    void waitsForTheOnlyHolderOfAcknowledgedWrites(boolean wiped, boolean hasWitnesses, @TempDir Path directory)
+    void waitsForTheOnlyHolderOfAcknowledgedWrites(boolean wiped, boolean hasAckMarkers, @TempDir Path directory)
             throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
-            cluster.hasWitnesses = hasWitnesses;
+            cluster.hasAckMarkers = hasAckMarkers;
             cluster.startAll();
             cluster.assertConverged();
             String revertedFollower = cluster.listFollowers().get(0);
@@ -151,10 +151,10 @@ class LogRestartTest {
 
     @ParameterizedTest
     @CsvSource({"3, 2", "5, 3", "5, 4"})
-    void resumesFromTheWitnessesOfAMajority(int nodeCount, int restartedCount, @TempDir Path directory)
+    void resumesFromTheAckMarkersOfAMajority(int nodeCount, int restartedCount, @TempDir Path directory)
             throws IOException {
         try (LogCluster cluster = new LogCluster(directory, nodeCount)) {
-            cluster.hasWitnesses = true;
+            cluster.hasAckMarkers = true;
             cluster.startAll();
             cluster.writeValues(100, 8);
             cluster.killAll();
@@ -176,7 +176,7 @@ class LogRestartTest {
     @Test
     void waitsForTheOnlyHolderAfterTheLeadersDiskIsRolledBack(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
-            cluster.hasWitnesses = true;
+            cluster.hasAckMarkers = true;
             cluster.startAll();
             cluster.assertConverged();
             for (Node node : cluster.listNodes()) {
@@ -199,18 +199,18 @@ class LogRestartTest {
         }
     }
 
-    /** The witness on the first machine lacks the writes that the node has acknowledged on the second. */
+    /** The acknowledgement marker on the first machine lacks the writes that the node has acknowledged on the second. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void rejectsTheWitnessOfAnEarlierMachine(boolean peerWiped, @TempDir Path directory) throws IOException {
+    void rejectsTheAckMarkerOfAnEarlierMachine(boolean peerWiped, @TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
-            cluster.hasWitnesses = true;
+            cluster.hasAckMarkers = true;
             cluster.startAll();
             cluster.assertConverged();
             cluster.killNode("log0");
             cluster.copyDisk("log0", "first-disk");
-            cluster.copyDisk("log0-witness", "first-witness");
-            cluster.wipeDisk("log0-witness");
+            cluster.copyDisk("log0-ack-marker", "first-ack-marker");
+            cluster.wipeDisk("log0-ack-marker");
             cluster.startAll();
             if (peerWiped) {
                 cluster.killNode("log1");
@@ -223,7 +223,7 @@ class LogRestartTest {
             cluster.killAll();
 
             cluster.copyDisk("first-disk", "log0");
-            cluster.copyDisk("first-witness", "log0-witness");
+            cluster.copyDisk("first-ack-marker", "log0-ack-marker");
             cluster.startNode("log0");
             cluster.startNode("log1");
             await().until(() -> cluster.getStatus("log1").activity() != Activity.INACTIVE);
@@ -259,13 +259,13 @@ class LogRestartTest {
     @Test
     void votesForMembersThatHaveJoinedInItsAbsence(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 5)) {
-            cluster.hasWitnesses = true;
+            cluster.hasAckMarkers = true;
             cluster.startAll();
             cluster.assertConverged();
             cluster.killNode("log0");
             for (String rebooted : List.of("log1", "log2")) {
                 cluster.killNode(rebooted);
-                cluster.wipeDisk(rebooted + "-witness");
+                cluster.wipeDisk(rebooted + "-ack-marker");
                 cluster.startNode(rebooted);
                 cluster.assertConverged();
             }
@@ -351,13 +351,13 @@ class LogRestartTest {
     @Test
     void electsNoLeaderOnADiskFromBeforeTheLastRebootUnlessForced(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
-            cluster.hasWitnesses = true;
+            cluster.hasAckMarkers = true;
             cluster.startAll();
             cluster.killAll();
             List<String> names = cluster.getTopology().listLogNodes();
             for (String name : names) {
                 cluster.copyDisk(name, name + "-backup");
-                cluster.wipeDisk(name + "-witness");
+                cluster.wipeDisk(name + "-ack-marker");
             }
             cluster.startAll();
             cluster.killAll();

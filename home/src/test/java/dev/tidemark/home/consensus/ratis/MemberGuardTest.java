@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.home.consensus.Floors;
 import dev.tidemark.home.consensus.LogPosition;
-import dev.tidemark.home.consensus.MemberWitness;
+import dev.tidemark.home.consensus.MemberAckMarker;
+import dev.tidemark.home.consensus.VoteLowerBounds;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -28,13 +28,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MemberGuardTest {
     private static final RaftGroupId GROUP_ID = RaftGroupId.randomId();
-    private static final Floors FLOORS = new Floors(5, new LogPosition(4, 100));
+    private static final VoteLowerBounds FLOORS = new VoteLowerBounds(5, new LogPosition(4, 100));
 
     private CompletableFuture<Boolean> syncResult = CompletableFuture.completedFuture(true);
     private final MemberGuard guard = new MemberGuard(
             RaftPeerId.valueOf("log0_new"),
             GROUP_ID,
-            new MemberWitness(Settings.DEFAULTS),
+            new MemberAckMarker(Settings.DEFAULTS),
             _ -> syncResult,
             () -> LogPosition.NONE);
     private final List<AppendEntriesRequestProto> forwardedRequests = new ArrayList<>();
@@ -75,7 +75,7 @@ class MemberGuardTest {
 
     @Test
     void neverAnswersForThePreviousMemberId() {
-        guard.admitMember(Floors.NONE);
+        guard.admitMember(VoteLowerBounds.NONE);
         assertThatThrownBy(() -> guard.appendEntries(server, createAppend("log0_old", 9)))
                 .hasMessageContaining("request for log0_old");
     }

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class HomeFloorTest {
+class HomeLowerBoundTest {
     private final SimulatedRegion region = new SimulatedRegion(1);
 
     @Test
@@ -44,8 +44,8 @@ class HomeFloorTest {
         region.startRelay("relay-2", new SimulatedDisk());
         region.simulation.runFor(Duration.ofSeconds(1));
         region.stalledRelays.clear();
-        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(5));
-        var point = region.startGateway("gateway-1").exchange(Tick.ZERO);
+        region.simulation.runFor(RegisterAckMarker.EXPIRY_WAIT.plusSeconds(5));
+        var point = region.startGateway("gateway-1").readAndAdvancePoint(Tick.ZERO);
         region.simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(point).as("relay-3 may hold a later point").isCompletedExceptionally();
@@ -67,8 +67,8 @@ class HomeFloorTest {
 
         region.startRelay("relay-2", new SimulatedDisk());
         enterHistory("relay-2", rolledBack);
-        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(5));
-        var point = region.startGateway("gateway-1").exchange(Tick.ZERO);
+        region.simulation.runFor(RegisterAckMarker.EXPIRY_WAIT.plusSeconds(5));
+        var point = region.startGateway("gateway-1").readAndAdvancePoint(Tick.ZERO);
         region.simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(point.state()).isEqualTo(pointHasPassed ? Future.State.SUCCESS : Future.State.FAILED);
@@ -96,8 +96,8 @@ class HomeFloorTest {
         region.network.getProcess("relay-3").kill();
 
         region.startRelay("relay-2", new SimulatedDisk());
-        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(5));
-        var point = region.startGateway("gateway-1").exchange(Tick.ZERO);
+        region.simulation.runFor(RegisterAckMarker.EXPIRY_WAIT.plusSeconds(5));
+        var point = region.startGateway("gateway-1").readAndAdvancePoint(Tick.ZERO);
         region.simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(point.state()).isEqualTo(expectedState);
@@ -169,7 +169,7 @@ class HomeFloorTest {
         RoleContext gateway = region.network.startRole("gateway-1", Role.GATEWAY, Settings.DEFAULTS);
         gateway.membership().observeCatalog(region.getLatestCatalog());
         ExchangeClient client = new ExchangeClient(gateway);
-        var pointWithoutHome = client.exchange(Tick.ZERO);
+        var pointWithoutHome = client.readAndAdvancePoint(Tick.ZERO);
         region.simulation.runFor(Duration.ofSeconds(1));
         assertThat(pointWithoutHome)
                 .as("relay-1 and relay-2 may have published a later point")
@@ -178,7 +178,7 @@ class HomeFloorTest {
         region.answersProbes = true;
         SimulatedRegion.INDEX_NODES.forEach(region::startIndexNode);
         region.simulation.runFor(Duration.ofSeconds(3));
-        var point = client.exchange(Tick.ZERO);
+        var point = client.readAndAdvancePoint(Tick.ZERO);
         region.simulation.runFor(Duration.ofSeconds(1));
         assertThat(point).isCompleted();
     }
@@ -247,7 +247,7 @@ class HomeFloorTest {
     private CompletableFuture<Tick> exchangePoint(String gatewayName) {
         RoleContext gateway = region.network.startRole(gatewayName, Role.GATEWAY, Settings.DEFAULTS);
         gateway.membership().observeCatalog(region.getLatestCatalog());
-        var point = new ExchangeClient(gateway).exchange(Tick.ZERO).thenApply(ObservedPoint::tick);
+        var point = new ExchangeClient(gateway).readAndAdvancePoint(Tick.ZERO).thenApply(ObservedPoint::tick);
         region.simulation.runFor(Duration.ofSeconds(1));
         return point;
     }

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One record in a {@link WitnessDirectory}. It is either the last one written or absent. Not thread-safe. */
-public final class WitnessFile<T> {
-    private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
+/** One record in a {@link AckMarkerDirectory}. It is either the last one written or absent. Not thread-safe. */
+public final class AckMarkerFile<T> {
+    private static final Logger LOG = LoggerFactory.getLogger(AckMarkerFile.class);
     private static final int FORMAT_VERSION = 1;
 
     private final @Nullable StateFile<T> file;
@@ -16,12 +16,12 @@ public final class WitnessFile<T> {
     private boolean failing;
 
     /** Without a {@code disk}, the record lasts only as long as this object. */
-    public WitnessFile(@Nullable Disk disk, String name, Class<T> type) {
+    public AckMarkerFile(@Nullable Disk disk, String name, Class<T> type) {
         file = disk == null ? null : new StateFile<>(disk, name, FORMAT_VERSION, type);
         try {
             value = file == null ? null : file.readValue().orElse(null);
         } catch (StateFile.CorruptFileException e) {
-            LOG.warn("ignoring a witness: {}", e.getMessage());
+            LOG.warn("ignoring an acknowledgement marker: {}", e.getMessage());
         }
     }
 
@@ -46,7 +46,7 @@ public final class WitnessFile<T> {
             failing = false;
         } catch (UncheckedIOException e) {
             if (!failing) {
-                LOG.warn("cannot write a witness, so a restart needs every peer: {}", e.getMessage());
+                LOG.warn("cannot write an acknowledgement marker, so a restart needs every peer: {}", e.getMessage());
             }
             failing = true;
         }

@@ -6,14 +6,14 @@ package dev.tidemark.home.consensus;
  * @param term the member may have voted in any term up to this one
  * @param log the member may have acknowledged any log up to this one
  */
-public record Floors(long term, LogPosition log) {
+public record VoteLowerBounds(long term, LogPosition log) {
     /** The floors of a new member id, which has promised nothing. */
-    public static final Floors NONE = new Floors(0, LogPosition.NONE);
+    public static final VoteLowerBounds NONE = new VoteLowerBounds(0, LogPosition.NONE);
 
-    public Floors raiseTo(long otherTerm, LogPosition otherLog) {
+    public VoteLowerBounds raiseTo(long otherTerm, LogPosition otherLog) {
         // Ratis does not sync the directory of its term file, so a log can be ahead of the term beside it.
         long highestTerm = Math.max(term, Math.max(otherTerm, otherLog.term()));
-        return new Floors(highestTerm, otherLog.compareTo(log) > 0 ? otherLog : log);
+        return new VoteLowerBounds(highestTerm, otherLog.compareTo(log) > 0 ? otherLog : log);
     }
 
     /** Applies to this member's votes for others and to its own campaigns. */

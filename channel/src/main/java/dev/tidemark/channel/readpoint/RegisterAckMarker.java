@@ -1,6 +1,6 @@
 package dev.tidemark.channel.readpoint;
 
-import dev.tidemark.core.runtime.WitnessFile;
+import dev.tidemark.core.runtime.AckMarkerFile;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * this machine: a later number means that the relay has since run on another. A relay that runs elsewhere without a merge
  * leaves no such number, so the proof also expires, and that relay votes only after {@link #EXPIRY_WAIT}.
  *
- * <p>A witness without a proof can still show that no other machine has one, which makes that wait unnecessary. Only the
+ * <p>An acknowledgement marker without a proof can still show that no other machine has one, which makes that wait unnecessary. Only the
  * machine of the last merge ever has a proof, and it regains an expired one only after that wait. Confined to the loop.
  */
-final class RegisterWitness {
+final class RegisterAckMarker {
     /** The next process must start within this time. Not scaled, because every machine must use the same value. */
     static final Duration LIFETIME = Duration.ofSeconds(30);
 
@@ -25,10 +25,10 @@ final class RegisterWitness {
     /**
      * The parts of a {@link RegisterState} on which other nodes rely.
      *
-     * @param renewalSeconds the machine's clock at the last write, rounded down; null if expired, and in a witness of 0.2.0
+     * @param renewalSeconds the machine's clock at the last write, rounded down; null if expired, and in an acknowledgement marker of 0.2.0
      * @param unmerged whether the relay waited in place of a merge; {@code mergedIncarnation} is then the highest that it knew
      */
-    record Promises(
+    record AcknowledgedState(
             long mergedIncarnation,
             long seqNo,
             Map<String, Long> incarnations,
@@ -50,7 +50,7 @@ final class RegisterWitness {
     }
 
     private final String relay;
-    private final WitnessFile<Promises> file;
+    private final AckMarkerFile<AcknowledgedState> file;
     private final LongSupplier machineClock;
     private boolean proved;
     private boolean unmerged;
@@ -58,19 +58,19 @@ final class RegisterWitness {
     /** Whether this process has finished a merge since the relay last started to vote. */
     private boolean mergedInProcess;
 
-    /** The incarnation number of the last merge or wait on this machine, or null if there is no witness. */
+    /** The incarnation number of the last merge or wait on this machine, or null if there is no acknowledgement marker. */
     private @Nullable Long incarnation;
 
-    RegisterWitness(String relay, WitnessStorage storage, RegisterState storedState) {
+    RegisterAckMarker(String relay, AckMarkerStorage storage, RegisterState storedState) {
         this.relay = relay;
         machineClock = storage.nanoClock();
-        file = new WitnessFile<>(storage.disk(), "register", Promises.class);
-        Promises promises = file.getValue();
-        boolean unexpired = promises != null && promises.isValidAt(getClockSeconds());
-        if (promises != null && (unexpired || !promises.unmerged())) {
-            incarnation = promises.mergedIncarnation();
-            unmerged = promises.unmerged();
-            proved = unexpired && !unmerged && promises.isCoveredBy(storedState);
+        file = new AckMarkerFile<>(storage.disk(), "register", AcknowledgedState.class);
+        AcknowledgedState acknowledged = file.getValue();
+        boolean unexpired = acknowledged != null && acknowledged.isValidAt(getClockSeconds());
+        if (acknowledged != null && (unexpired || !acknowledged.unmerged())) {
+            incarnation = acknowledged.mergedIncarnation();
+            unmerged = acknowledged.unmerged();
+            proved = unexpired && !unmerged && acknowledged.isCoveredBy(storedState);
         }
         recordState(storedState, false, false);
     }
@@ -101,7 +101,7 @@ final class RegisterWitness {
     }
 
     /**
-     * Takes each durable {@code state} before any reply shows it, and renews the witness.
+     * Takes each durable {@code state} before any reply shows it, and renews the acknowledgement marker.
      *
      * @param hasWaited whether this process has run for {@link #EXPIRY_WAIT}
      */
@@ -117,7 +117,7 @@ final class RegisterWitness {
         file.setValue(
                 incarnation == null
                         ? null
-                        : new Promises(
+                        : new AcknowledgedState(
                                 incarnation,
                                 state.tick().seqNo(),
                                 state.incarnations(),

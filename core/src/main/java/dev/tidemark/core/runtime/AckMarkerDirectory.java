@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * A node's directory in shared memory, which outlives its process but not the boot. Restoring or damaging the data
  * directory cannot roll it back, so the promises that a role records there bound what it may have forgotten.
  */
-public final class WitnessDirectory {
+public final class AckMarkerDirectory {
     /** Set by the node's process. No settings class has it, because a directory on a disk could be rolled back. */
-    public static final Setting<String> PATH = new Setting<>("witness_directory", "", text -> text);
+    public static final Setting<String> PATH = new Setting<>("ack_marker_directory", "", text -> text);
 
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
-    private WitnessDirectory() {}
+    private AckMarkerDirectory() {}
 
     public static Path resolvePath(String clusterId, String nodeName) {
         String key = String.join("\n", System.getProperty("user.name"), clusterId, nodeName);
@@ -48,7 +48,7 @@ public final class WitnessDirectory {
         return path;
     }
 
-    /** Returns null if the node has no witness directory. */
+    /** Returns null if the node has no acknowledgement marker directory. */
     public static @Nullable Disk openDisk(Settings settings) {
         String path = settings.get(PATH);
         return path.isEmpty() ? null : new FileDisk(Path.of(path));

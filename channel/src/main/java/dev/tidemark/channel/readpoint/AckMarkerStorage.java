@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the processes of one boot of a machine share.
  *
- * @param disk the witness directory, or null if there is none
+ * @param disk the acknowledgement marker directory, or null if there is none
  * @param nanoClock monotonic, and comparable between those processes, as {@link System#nanoTime} is on Linux
  */
-public record WitnessStorage(@Nullable Disk disk, LongSupplier nanoClock) {}
+public record AckMarkerStorage(@Nullable Disk disk, LongSupplier nanoClock) {}
