@@ -48,3 +48,8 @@ No request failed in these runs, and the final comparison of every listing found
 - Elections had two faults that three nodes do not show: [455](bugs/455-voters-alternate-refusing-pre-votes.md) and [456](bugs/456-minority-raises-its-term.md).
 - The pacing of a checkpoint has run only on copies of about 10 s. Applying the stored log has run only in `LogCheckpointTest`, without RocksDB.
 - The simulation replaces Raft, so it checks the routes, relays and catalog steps of these layouts, and not the elections.
+
+## The loss of home at 30,000 writes/s
+
+2027-01-09. **Question:** do writes resume within 3 s at the full rate, and what does the layout cost there? Five log nodes and three regions at that rate do not fit on 32 cores.
+The smallest cluster has 5 log nodes of 8 cores, 9 nodes of 4 cores with the other roles, and 3 generators of 4; 88 cores.

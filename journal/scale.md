@@ -138,3 +138,8 @@ By arithmetic, 20 gateways and 180 index nodes then exchange 12,000 pings a seco
 Idle CPU by role, in cores, with [idle-cpu.py](idle-cpu.py) on 11 processes of one region, one run of 15 s with only the C1 compiler, before this change:
 gateway 0.08, index node 0.08, relay 0.20 to 0.22, follower 0.27, leader 0.41. Half of an index node's is the control lane, on which it sends seven requests every 100 ms.
 Those set the failover times, and were left. The target of 0.05 is missed.
+
+## 200 machines
+
+2027-01-09. **Question:** does the lag's p99.9 with 200 nodes stay within 1.25 times that of a small region, and what does an idle node cost? 203 processes saturated one machine, so only separate machines can answer it.
+The smallest cluster has one region: 3 log nodes, 3 relays and a generator of 8 cores, 2 gateways of 4, and 192 index nodes of 1 core. The baseline uses 16 of those, with one copy of the same 16 shards.
