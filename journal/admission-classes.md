@@ -1,7 +1,7 @@
 # Admission classes
 
 2027-01-09. **Decision:** a gateway marks the writers that keep the leader's queue full. The leader serves them from a second queue, at the rate that other
-writes and searches leave. [The docs](../docs/flow-control.md) have the rules, and bug [301](bugs/301-batch-job-delays-sales.md) the problem.
+writes and searches leave. [The docs](internals/flow-control.md) have the rules, and bug [301](bugs/301-batch-job-delays-sales.md) the problem.
 
 ## Who is low
 

@@ -29,7 +29,7 @@ A relay runs one disk read for consumers at a time. A `ChangeBatch` is six flat 
 
 ## Measurements
 
-[The manual](../docs/changes.md#capacity) has the alternating runs. Twenty consumers take 600,000 changes/s, about 45 MB/s, for 0.23 of a core: 0.4 µs per change, where copying its 75 bytes
+[The manual](internals/search.md#the-capacity-of-the-change-feed) has the alternating runs. Twenty consumers take 600,000 changes/s, about 45 MB/s, for 0.23 of a core: 0.4 µs per change, where copying its 75 bytes
 four times would take about 0.03. The rest was not profiled. The effect on lag is below the spread between runs. The median search got 1.5 ms slower, probably because the consumers' polls make
 the otherwise quiet gateway batch its read-point exchanges.
 

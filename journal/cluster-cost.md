@@ -104,7 +104,7 @@ These figures come from an overload, include the refusals, and are no basis for 
 
 - **We expected 32 cores to serve 5,000 searches/s.** Both commits refused searches while all processes averaged 14 to 18 cores, and the search threads used 2 to 5. [Later runs](search-queue.md) did not reproduce that.
 - **We offered only the target rate of increments.** The highest sustainable rate is therefore unknown. Two shards also give each apply thread three times the load of the regional peak's six:
-  15,000 writes at 23 µs and 50,000 increments at 11 are 0.9 cores. Whether that, or the [low priority](../docs/flow-control.md#low-priority) of a new flow, caused the refusals is not known.
+  15,000 writes at 23 µs and 50,000 increments at 11 are 0.9 cores. Whether that, or the [low priority](internals/flow-control.md#low-priority) of a new flow, caused the refusals is not known.
 - **62 µs per copy may be too low for a long run.** Merges took 12 µs here, 23 in the harness, and 38 to 49 on the second index, which was measured sooner after its load.
 - **The planner's gain of 1.3 to 1.6 times did not appear**, on two shards of 2 million listings with 10,000 writes/s each. No profile was taken.
 - **The leader's harness covers 30 of its 100 µs.** It omits sockets, Raft and compactions.

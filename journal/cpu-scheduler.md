@@ -70,7 +70,7 @@ Peer copies of a building generation are paced too, and move chunks of 256 KB: a
 One replica of each shard builds, and the others take its files before they follow the live stream. The builders are spread over all nodes.
 [The alternative](cpu-scheduler-one-copy.patch) puts them all on one copy's nodes, which the relays then name as lagging, so that no search goes there.
 
-[`pinned_region.py rebuild`](../docs/pinned-region.md) on an otherwise idle machine: four index nodes of three cores, four copies of 700,000 listings, 14,000
+[`pinned_region.py rebuild`](internals/pinned-region.md) on an otherwise idle machine: four index nodes of three cores, four copies of 700,000 listings, 14,000
 searches/s and 3,000 writes/s, which is a third of the cores. Three runs each, alternately, at `421d15e`. The host withheld CPU in the first two runs of
 the first column. No request failed.
 

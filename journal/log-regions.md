@@ -2,7 +2,7 @@
 
 ## The problem
 
-The loss of home stopped all writes, lost those that no region had received, and ended in a new cluster. [Log layouts](../docs/log-layouts.md) describes the result.
+The loss of home stopped all writes, lost those that no region had received, and ended in a new cluster. [Log layouts](../docs/recovery.md#choose-a-log-layout) describes the result.
 
 ## Decisions
 

@@ -14,7 +14,7 @@ the node had written its own process id into the control file.
 
 ## The design
 
-[Log nodes](../docs/log-nodes.md#a-slow-leader) has the rule. `LeadershipPolicy` also makes the decisions that were in four other
+[Log nodes](internals/log-nodes.md#a-slow-leader) has the rule. `LeadershipPolicy` also makes the decisions that were in four other
 classes. `ThreadWatchdog` only supplies a symptom. The adoption of an inactive node's later term stays in `LeaderMaintenance`, because it writes to the disk.
 
 These options were not built:

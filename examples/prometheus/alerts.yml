@@ -12,7 +12,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No log node leads, so every write fails. See docs/log-nodes.md."
+          summary: "No log node leads, so every write fails. See docs/recovery.md."
       - alert: TidemarkRegionLagging
         expr: min by (region) (tidemark_region_lag_seconds) > 3
         for: 2m
@@ -24,7 +24,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Region {{ $labels.region }} labels its results stale. See docs/outages.md."
+          summary: "Region {{ $labels.region }} labels its results stale. See docs/recovery.md."
       - alert: TidemarkRegionUnreachable
         expr: max by (peer_region) (tidemark_replication_state{state="unreachable"}) == 1
         for: 1m

@@ -4,7 +4,7 @@ Every bug found in 0.2.0 (`67681933`) or since, by independent model testers or 
 bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` only if all of it is. The number 160 is unused, and 252 is 251.
 
 - **Class:** *loss* of confirmed data, *wrong* answer, *leak*, *crash*, *stall*, or another broken *promise*.
-- **Scripts** are in [`rig/scripts/repro`](../../docs/reproductions.md). Their runner reads these tables, and expects the scripts of an `open` bug to fail,
+- **Scripts** are in [`rig/scripts/repro`](../../docs/testing.md#reproduction-scripts). Their runner reads these tables, and expects the scripts of an `open` bug to fail,
   except those of its fixed part.
   A † marks a race or a thin timing margin, where one pass proves nothing.
 - Scripts and entries cite [promises](promises.md) by id, such as BR-02.

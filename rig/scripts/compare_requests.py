@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares two servers' CPU time per search for each request template in a file. See docs/comparison.md."""
+"""Compares two servers' CPU time per search for each request template in a file. See docs/benchmark.md."""
 
 import argparse
 import collections
@@ -52,7 +52,9 @@ class Server:
         return contextlib.closing(http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS))
 
     def post_request(self, connection: http.client.HTTPConnection, endpoint: str, body: str) -> bytes:
-        connection.request("POST", f"/{self.index_name}/{endpoint}", body.encode(), {"Content-Type": "application/json"})
+        connection.request(
+            "POST", f"/{self.index_name}/{endpoint}", body.encode(), {"Content-Type": "application/json"}
+        )
         response = connection.getresponse()
         content = response.read()
         if response.status != 200:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one region on pinned cores under the standard workload, with one event. See docs/pinned-region.md."""
+"""Runs one region on pinned cores under the standard workload, with one event. See docs/benchmark.md."""
 
 import argparse
 import collections

@@ -1,4 +1,4 @@
-"""docs/log-nodes.md ("old disks lose no write, however many they are"): disks from before the last reboot defeat the acknowledgement marker.
+"""journal/internals/log-nodes.md ("old disks lose no write, however many they are"): disks from before the last reboot defeat the acknowledgement marker.
 
 All log directories are copied, the machines reboot, and 50 writes are saved. The nodes then start on the copies,
 without another reboot. Expected: no leader until --force-recovery. With --control, the machines never reboot.

@@ -1,6 +1,6 @@
 """A read that waits for a large-read permit is taken for a corrupt file, and the node checksums its replicas.
 
-docs/outages.md: a whole commit is verified at once only after an unexpected exception, and otherwise at 8 MB/s.
+journal/internals/replicas.md: a whole commit is verified at once only after an unexpected exception, and otherwise at 8 MB/s.
 For 12 s, 12 clients read pages of about 6 MB. Thread dumps of the index nodes are searched for the forced verification.
 Expected: no dump contains it. With --control, the pages are below the 1 MB from which a read needs a permit.
 """

@@ -1,4 +1,4 @@
-"""FT-07, docs/log-nodes.md: a leader whose disk hangs keeps leading if its standard error is a file on that disk.
+"""FT-07, journal/internals/log-nodes.md: a leader whose disk hangs keeps leading if its standard error is a file on that disk.
 
 Needs permission to mount loop devices: each home node gets an ext4 image, and the leader's is frozen for 25 s.
 With --control, standard error is a file on another disk.

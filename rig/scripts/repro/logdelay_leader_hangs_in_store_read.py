@@ -1,4 +1,4 @@
-"""FT-07, docs/log-nodes.md: a leader whose disk starts to hang at a read of its store keeps leading.
+"""FT-07, journal/internals/log-nodes.md: a leader whose disk starts to hang at a read of its store keeps leading.
 
 From that read on, every read, write and sync in its data directory blocks for 25 s, while clients update documents.
 With --store-only, only the reads of the store block, and the Raft log works.

@@ -1,4 +1,4 @@
-"""FT-07, docs/log-nodes.md: an emptied log node never rejoins if the leader's appender for it fails once.
+"""FT-07, journal/internals/log-nodes.md: an emptied log node never rejoins if the leader's appender for it fails once.
 
 The leader's open of the first segment that it sends to that node takes a few seconds. Writes meanwhile exceed
 raft.max_retention_bytes, so the segment is purged, and the appender gets an exception.

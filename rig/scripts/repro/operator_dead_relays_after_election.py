@@ -1,6 +1,6 @@
 """OP-08, OP-11: two dead voting relays cannot be replaced once home has had an election.
 
-Follows docs/membership.md#relays-that-cannot-recover: add two relays, drain both dead ones, and restart the relay that
+Follows docs/recovery.md#overrides: add two relays, drain both dead ones, and restart the relay that
 is taking over with --force-recovery. The trigger is one restart of home's leader after the relays have died.
 """
 

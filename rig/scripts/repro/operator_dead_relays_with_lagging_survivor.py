@@ -1,6 +1,6 @@
 """OP-08: `cluster nodes` shows no relay as taking over, if the survivor of two dead relays had missed the last read point.
 
-Follows docs/membership.md#relays-that-cannot-recover. The survivor is paused while a listing is deleted, and the other two relays
+Follows docs/recovery.md#overrides. The survivor is paused while a listing is deleted, and the other two relays
 then die. The script also checks that the watermark does not decrease.
 With --empty they start with empty disks instead. With --control the survivor is not paused.
 """

@@ -1,4 +1,4 @@
-"""Bug 541, and docs/log-layouts.md#restore-a-lost-home: a cut-off home is restored in another region, and then returns.
+"""Bug 541, and docs/backup.md#restore-in-another-region: a cut-off home is restored in another region, and then returns.
 
 Expected: the region re-seeds from log nodes that its own history lacks, the old log nodes are fenced, and their export recovers
 every write that the new home has not replaced. With --control the old home is destroyed, and returns empty.

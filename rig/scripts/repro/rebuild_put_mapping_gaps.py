@@ -1,4 +1,4 @@
-"""Two gaps of `PUT _mapping` (RB-07, RB-01, and docs/writes.md#changes-of-the-catalog).
+"""Two gaps of `PUT _mapping` (RB-07, RB-01, and docs/writes.md#outcomes).
 
 A request that a cut of 1 s delays changes an index that was recreated meanwhile; expected is 409. And a rollback of an added
 field leaves a strict generation with documents that it rejects, so a later resharding fails. --control sends `PUT _settings`

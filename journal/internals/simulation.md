@@ -8,11 +8,11 @@ bin/tidemark simulate --first-seed 1 --seeds 100000 --threads 32   # exits with 
 bin/tidemark simulate --first-seed 4711 --seeds 1 --trace          # every fault and log line, with the simulated time
 ```
 
-A seed takes 0.3 to 0.6 s of one core. `bin/test` runs seeds 1 to 1,000, and the first 150 with [log nodes in several regions](log-layouts.md), which start at 1,000,000,001. It also runs 100 from 2,000,000,001, in which nodes have [zones](zones.md) and are lost after 1 or 3 s; each ends with the unattended loss and return of a zone or a node. The totals line ends with a
+A seed takes 0.3 to 0.6 s of one core. `bin/test` runs seeds 1 to 1,000, and the first 150 with [log nodes in several regions](../../docs/recovery.md#choose-a-log-layout), which start at 1,000,000,001. It also runs 100 from 2,000,000,001, in which nodes have [zones](../../docs/membership.md#zones) and are lost after 1 or 3 s; each ends with the unattended loss and return of a zone or a node. The totals line ends with a
 fingerprint, which is equal for equal runs. A change to the protocols changes what a seed does, so replay
 a failure on the commit that found it.
 
-[The journal](../journal/simulation.md) records each long run.
+[The journal](../simulation.md) records each long run.
 
 ## What runs
 | real | replaced by a model |

@@ -1,6 +1,6 @@
 # A region on pinned cores
 
-`rig/scripts/pinned_region.py` runs one scaled-down region on one Linux machine, under the [standard workload](benchmark.md)
+`rig/scripts/pinned_region.py` runs one scaled-down region on one Linux machine, under the [standard workload](../../docs/benchmark.md)
 and one event. Each index node has cores of its own, so its searches, writes and rebuild compete as they do on a host.
 It needs Python 3.10, `taskset`, built jars, and 12 GB of disk for the default layout.
 

@@ -29,11 +29,11 @@ driver bench peak --listings 20000000 --skip-load --write-rate 30000 --search-ra
 | command | effect |
 | --- | --- |
 | `start [DIRECTORY]`, `stop [SIGNAL]` | Starts or stops the node. It logs to `node.log`. `DIRECTORY` is an unpacked tarball or a built checkout, from which this start and later ones run. |
-| `upgrade DIRECTORY START SECONDS [REGIONS]` | A [rolling upgrade](deployment.md#upgrades) to that installation. From the Unix time `START`, each node has a slot of `SECONDS`, in the order of `hosts`. A node whose region is not green by the middle of its slot keeps running, and the command fails there. `REGIONS` is a pattern such as `home\|au`. It logs to `upgrade.log`. |
-| `bench NAME OPTION...` | Runs this generator's process of [`bench`](benchmark.md). The first generator gets the report in `NAME.txt`, and `NAME.csv`. |
+| `upgrade DIRECTORY START SECONDS [REGIONS]` | A [rolling upgrade](../../docs/deployment.md#upgrades) to that installation. From the Unix time `START`, each node has a slot of `SECONDS`, in the order of `hosts`. A node whose region is not green by the middle of its slot keeps running, and the command fails there. `REGIONS` is a pattern such as `home\|au`. It logs to `upgrade.log`. |
+| `bench NAME OPTION...` | Runs this generator's process of [`bench`](../../docs/benchmark.md). The first generator gets the report in `NAME.txt`, and `NAME.csv`. |
 | `api PATH [CURL_OPTION]...` | Calls a gateway of this host's region. |
 | `cpu SECONDS` | Prints the machine's busy, idle and stolen cores. |
 | `fault TARGET KIND SECONDS` | `TARGET` is a host or `leader`. `KIND` is `kill`, `pause`, `empty_disk` or `old_disk`. It logs to `faults.log`. |
 | `campaign SEED START ROUNDS SECONDS` | From the Unix time `START`, each round injects a random fault of 2 to 20 s on one log node, mostly the leader, and on one other node of every region. A fault waits until its region is green, and is logged as skipped if its round ends first. |
 
-Run [`tidemark audit --url`](audit.md) beside a campaign. Delay, link caps, partitions and power loss are up to the network and the hypervisor.
+Run [`tidemark audit --url`](../../docs/testing.md#the-audit) beside a campaign. Delay, link caps, partitions and power loss are up to the network and the hypervisor.

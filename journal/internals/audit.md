@@ -1,7 +1,7 @@
 # The audit
 
 `bin/tidemark audit` records what clients send and get back while faults occur, and checks that history against the
-[guarantees](guarantees.md). It uses only the HTTP API, and exits with 1 after any violation.
+[guarantees](../../docs/guarantees.md). It uses only the HTTP API, and exits with 1 after any violation.
 
 ```sh
 bin/tidemark audit --seed 7 --duration 5m                   # a cluster of its own, with random faults
@@ -26,7 +26,7 @@ cluster. Its faults with `--dir` delete and damage node data, so use a cluster t
 | `--stale-after TIME` | `60s` | Must equal the cluster's `stale_after` |
 | `--recovery-timeout TIME` | `2m` | The limit on recovery after each episode, and on convergence at the end |
 
-Its own cluster takes the options of [`local up`](local-cluster.md). The defaults differ: three regions, 10% of channel
+Its own cluster takes the options of [`local up`](../../docs/testing.md#a-local-cluster). The defaults differ: three regions, 10% of channel
 messages reordered, 10% duplicated and 1% dropped, a `stale_after` of 4 s, and 512 KiB of retention.
 
 ## Faults
@@ -49,12 +49,12 @@ Power loss, slow disks, packet loss and partitions inside a region need separate
 
 | check | method |
 | --- | --- |
-| Linearizable writes | One sequential execution of the [write rules](writes.md) must explain each document's results and reads, and the sum of its increments. A write with an unknown outcome may take effect once or never. If it got a 503 or 504, it must precede every write that was sent 30 s, its `timeout`, after that response. |
+| Linearizable writes | One sequential execution of the [write rules](../../docs/writes.md) must explain each document's results and reads, and the sum of its increments. A write with an unknown outcome may take effect once or never. If it got a 503 or 504, it must precede every write that was sent 30 s, its `timeout`, after that response. |
 | Exact state | Each document returned or missing must equal its state at the response's watermark. So must counts and sums, over a group of 16 documents and over the index. |
 | Facets and scores | For every ten reads, one ranked search with facets over the index goes through an alias three times: in a form that repeats, in one that misses the aggregation cache, and as a preview of an adjacent generation. Its synonyms change every 3 s. In all regions, facets must be equal at one watermark, and scores at one watermark and generation. |
 | Repeated searches | For every hundred reads, one search is sent nine more times within 40 ms through two gateways, so that [responses are reused](search.md#repeated-requests). Five get every check of a read. Four preview an adjacent generation, and must have its layout and the same documents at the same watermark. |
 | Point in time, scroll | One gateway opens it, and another reads it while writes continue. Every page must have the first watermark, and together they must be the exact state at it. |
-| Change feed | One consumer in each region, and one that moves between them, keep a replica from the [feed](changes.md), and start again from a scroll after a 410. The replica's document after each change, and its count and sum at each cursor, must be the exact state there. Each acknowledged write must appear once. |
+| Change feed | One consumer in each region, and one that moves between them, keep a replica from the [feed](../../docs/changes.md), and start again from a scroll after a 410. The replica's document after each change, and its count and sum at each cursor, must be the exact state there. Each acknowledged write must appear once. |
 | Order | Watermarks, generations and versions are compared with every response that ended before the read began, through any gateway of the region. |
 | One generation | Each layout's analyzer indexes a different word, and each hit's score shows which. |
 | Lag | From the acknowledgement to the region's first answer that includes the write. It is not checked in a region that the episode disconnects, or in which it stops two nodes of a role. |

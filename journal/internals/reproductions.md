@@ -1,6 +1,6 @@
 # Reproduction scripts
 
-`rig/scripts/repro` has a script for each [known bug](../journal/bugs/README.md) that real processes can show. A script starts its
+`rig/scripts/repro` has a script for each [known bug](../bugs/README.md) that real processes can show. A script starts its
 own cluster, and exits with 1 while its bug shows, with 0 once it does not, and with 2 if its setup fails. `--control` omits the
 trigger, and the docstring names further variants.
 

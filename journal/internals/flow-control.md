@@ -1,12 +1,12 @@
 # Flow control
 
-The exact rules behind [how a bulk job is treated](writes.md#flow-control).
+The exact rules behind [how a bulk job is treated](../../docs/writes.md#flow-control).
 
 ## The cost of a write
 
-An [attribute update](writes.md#attribute-updates) counts as a quarter of a write. Any other record counts as one write per KiB, and at least as one. If the mapping indexes some text more than twice, text counts once for each
+An [attribute update](../../docs/writes.md#attribute-updates) counts as a quarter of a write. Any other record counts as one write per KiB, and at least as one. If the mapping indexes some text more than twice, text counts once for each
 field that receives it, and up to six times under an `edge_ngram` or synonym filter. A document counts at least one write per 16,384
-[steps of analysis](search.md#analysis), up to 256 writes. Steps beyond what it counts have a separate bound: once a connected region has yet to apply 50,000,000 of them, further such documents
+[steps of analysis](../../docs/mappings.md#analysis), up to 256 writes. Steps beyond what it counts have a separate bound: once a connected region has yet to apply 50,000,000 of them, further such documents
 wait until it has, or for 5 s. Other writes do not wait for these.
 
 ## The limit on all writes
@@ -31,7 +31,7 @@ was recovering from an outage.
 
 The backlog is measured at the most advanced relay's disk and at each shard's most advanced replica. The second most advanced replicas have the same
 states, node by node, so that they can take over. They limit writes only while current or saturated: a slow node slows all writers until it gets more CPU or is drained, and a
-paused or restarted one that catches up does not. If a shard's other copies are all over 3 s behind, [health](api.md#health) says that none could take over.
+paused or restarted one that catches up does not. If a shard's other copies are all over 3 s behind, [health](../../docs/monitoring.md#health) says that none could take over.
 
 ## Low priority
 
@@ -63,3 +63,19 @@ further away than `write.queue_timeout` or a third of its `timeout`. The last ei
 
 A flow with 256 waiting requests also gets 429 while the next of them has waited for a quarter of `write.queue_timeout`. After a second of refusals it is *overloaded*:
 its queue holds only about 0.25 s of writes, until none has been refused for 3 s. Its slowest requests can still take 2 s.
+
+## Backpressure
+
+Every queue between a writer and a replica is bounded. The log on disk decouples the regions from home, so one control loop spans them.
+
+| stage | bound | when it is reached |
+| --- | --- | --- |
+| Gateway | Bytes and count of requests in flight | 429 |
+| The leader's queue | Bytes, and `write.queue_timeout`. Normal requests precede low-priority ones, and each class is served round-robin. | 429 |
+| Admission to the log | [Flow control](../../docs/writes.md#flow-control): the lowest rate that a region permits, from its reported backlog, and for low priority also from its search delay | Writes wait in that queue |
+| The document store | Bytes that are proposed and not yet stored | Writes wait in that queue |
+| A WAN link, live lane | `SendPacer`: the rate that the link delivers, and 0.5 s in flight beyond the round trip | Records wait in home's log |
+| A WAN link, bulk lane | `BulkRateController`: what the live lane leaves, and at least a tenth | Chunk requests wait at the relay |
+| A relay or a replica | Credit for the bytes that it has not synced or applied. Inside a region, 8 MB in flight, and at most 1 MB for a generation that does not serve. | Records wait in its parent's log |
+
+A subscriber that falls behind therefore costs its parent disk space, never heap. Past retention, a region catches up by a backfill.

@@ -20,13 +20,13 @@ bin/tidemark local down --dir /tmp/shop
 | `--rtt MIN..MAX` | `80ms..250ms` | Regions lie on a line in the order above. Neighbours are MIN apart and the two ends MAX. One value sets every link. |
 | `--bandwidth RATE` | `200mbit` | The cap of each link in each direction; `0` for none |
 | `--reorder R`, `--duplicate R`, `--drop R` | 0 | The ratio of channel messages that each hop delays by up to 30 ms, sends twice, or drops |
-| `--set KEY=VALUE` | | Any [cluster setting](configuration.md); repeatable |
+| `--set KEY=VALUE` | | Any [cluster setting](../../docs/configuration.md); repeatable |
 | `--log-nodes N` | 3 | 3 or 5 |
-| `--zones N` | none | Assigns each region's nodes round-robin to the [zones](zones.md) `a`, `b` and so on. `endpoints.json` then has each node's `zone`. |
-| `--log-regions N` | 1 | With 3, five log nodes are [placed 2+2+1](log-layouts.md) in the first three regions, and Raft crosses the emulated links. |
+| `--zones N` | none | Assigns each region's nodes round-robin to the [zones](../../docs/membership.md#zones) `a`, `b` and so on. `endpoints.json` then has each node's `zone`. |
+| `--log-regions N` | 1 | With 3, five log nodes are [placed 2+2+1](../../docs/recovery.md#choose-a-log-layout) in the first three regions, and Raft crosses the emulated links. |
 | `--index-nodes N` | 3, or replicas + 1 if that is more | Index nodes in each region |
 | `--separate-roles` | off | One process for each role |
-| `--secure` | off | [TLS and API keys](security.md), created in DIR. It prints the variables that clients need. The directory stays secure at later starts. |
+| `--secure` | off | [TLS and API keys](../../docs/security.md), created in DIR. It prints the variables that clients need. The directory stays secure at later starts. |
 | `--first-port PORT` | a free block | The first of up to 512 ports |
 | `--heap SIZE` | `1g` | Each node's maximum heap. `TIDEMARK_JAVA_OPTS` adds other JVM options. |
 
@@ -52,7 +52,7 @@ Every command takes `--dir DIR`.
 | `local slow NODE --disk RATE` | Limits its disk to that many bytes per second, such as `10mb`. A sync waits for its file's unsynced bytes, and at least 64 kB, in one queue per node. Reads are not slowed. `local up` must have found `cc`, on Linux. |
 | `local start NODE [--wipe]` | Starts a node that is not running, on its old ports; returns once it listens. `--wipe` deletes its data first. |
 | `local stop NODE` | SIGTERM; returns once the process has ended |
-| `local add NODE --region R [--zone Z] --roles relay,index`, `local add-region R [--rtt 150ms]` | Adds one node, or the three of a new region, to `DIR/cluster.yaml` and starts them. They join with [`cluster add` or `cluster add-region`](membership.md). |
+| `local add NODE --region R [--zone Z] --roles relay,index`, `local add-region R [--rtt 150ms]` | Adds one node, or the three of a new region, to `DIR/cluster.yaml` and starts them. They join with [`cluster add` or `cluster add-region`](../../docs/membership.md). |
 | `local remove NODE...` | Stops nodes that `cluster remove` or `cluster remove-region` has removed, and deletes their data |
 | `local down` | Stops every process; the data and logs remain |
 
@@ -63,7 +63,7 @@ A process is signalled only if its command line still names this cluster and nod
 | path | contents |
 | --- | --- |
 | `endpoints.json` | Gateway URLs, round trips to home, and each node's roles, latest process id and data directory |
-| `cluster.yaml` | The nodes' [configuration](configuration.md) |
+| `cluster.yaml` | The nodes' [configuration](../../docs/configuration.md) |
 | `logs/NODE.log`, `logs/wan.log` | Output, appended across restarts |
 | `data/NODE/` | Data directories |
 | `local.json`, `local.lock` | The commands' own state |

@@ -6,7 +6,7 @@ shards subscribe to it from any `seq_no`.
 ## Who feeds whom
 | subscriber | source, in order of preference |
 | --- | --- |
-| A region's WAN relay: one of its three voting relays that is current and can write its disk | A log node of the [nearest log region](log-layouts.md), and there the leader first; another log node; the WAN relay of another region |
+| A region's WAN relay: one of its three voting relays that is current and can write its disk | A log node of the [nearest log region](../../docs/recovery.md#choose-a-log-layout), and there the leader first; another log node; the WAN relay of another region |
 | The other voting relays | The WAN relay; in a region that is cut off, the peer with the longest log |
 | Further (leaf) relays | A voting relay |
 | Shards | Their node's assigned relay; another of the pool; any current relay of the region |
@@ -46,23 +46,23 @@ If the stream falls 0.35 s behind with parity, as on a link that is too small fo
 Use BBR on log nodes with lossy links: at 0.1% loss and 250 ms, one CUBIC connection carries about 12 Mbit/s.
 
 ## Retention and faults
-[`channel.retention_bytes` and `channel.retention_time`](configuration.md#the-channel-and-backfill) limit the log on each node. A voting relay exceeds
+[`channel.retention_bytes` and `channel.retention_time`](../../docs/configuration.md#the-channel-and-backfill) limit the log on each node. A voting relay exceeds
 the size to keep what its region's replicas may replay, which in a catch-up can be every write since its start. Once its disk refuses a write, it returns to that size,
 and a replica that then restarts backfills again. A segment's age counts at most from the start of the process.
 
 | event | result |
 | --- | --- |
 | A subscriber is behind, within retention | It replays from disk, paced to the rate at which the link starts to queue. |
-| A link is slower than the writes | The stream follows the link's rate, in frames of at most 32 KiB, so reports and heartbeats still pass. The relay polls less often, and keeps its source through 1.2 s of silence instead of 0.6 s. [Flow control](writes.md#flow-control) decides whether writers wait. |
+| A link is slower than the writes | The stream follows the link's rate, in frames of at most 32 KiB, so reports and heartbeats still pass. The relay polls less often, and keeps its source through 1.2 s of silence instead of 0.6 s. [Flow control](../../docs/writes.md#flow-control) decides whether writers wait. |
 | No reachable source retains its position | It restarts at a recent tick, and the shards [backfill](#backfill-pacing) what changed. A shard first waits up to 10 s for a relay that has just gone down, or that lags. |
 | A relay starts empty | It copies from a peer what the region's replicas may still replay. |
 | A segment is corrupt | The node logs the file's name, discards the rest of that file, and fetches those records from another node. |
 | A segment cannot be read | The same. A node that is starting first repeats the read for 30 s. |
 | The disk is full | The relay stops syncing and hands the WAN copy to a peer. It resumes when space is free. |
 | A thread of a node's transport is blocked | After 1 s the node logs the thread's stack, gives up its leadership, and counts as paused until the thread resumes. Restart it if that lasts. |
-| Both other voting relays are down | The relay stops at home's next election, because alone it cannot tell that from a [restore](backup.md). It continues when one returns. |
+| Both other voting relays are down | The relay stops at home's next election, because alone it cannot tell that from a [restore](../../docs/backup.md). It continues when one returns. |
 | An index node cannot reach the WAN relay | Its backfills pass through another relay. |
-| Home has another history | Relays log an error, set `tidemark_relay_history_mismatch`, and accept nothing from it until a [re-seed](backup.md). |
+| Home has another history | Relays log an error, set `tidemark_relay_history_mismatch`, and accept nothing from it until a [re-seed](../../docs/backup.md). |
 
 ## Backfill pacing
 Backfills from home take the capacity that the live stream leaves on each link, and at least a tenth of the link. They

@@ -1,8 +1,8 @@
 # Comparison with OpenSearch
 
 `bin/tidemark compare` starts Tidemark and a tuned OpenSearch 3.5 on this machine, runs the
-[standard workload](benchmark.md) against each, and checks that their answers agree. It prints a table and one JSON line,
-and exits with 1 if a check fails. [Performance](performance.md) has the results.
+[standard workload](../../docs/benchmark.md) against each, and checks that their answers agree. It prints a table and one JSON line,
+and exits with 1 if a check fails. [Performance](../../docs/performance.md) has the results.
 
 ```sh
 .ci/install-opensearch /tmp/opensearch    # from conda-forge, with micromamba
@@ -46,7 +46,7 @@ be saturated: at 10 million listings on 32 cores, give `--search-rate 1000` or l
 | `--opensearch-home DIR` | `TIDEMARK_OPENSEARCH_HOME` | The directory that `.ci/install-opensearch` filled. |
 | `--only tidemark`, `--only opensearch` | both | Measures one of them. |
 | `--concurrent` | | Measures both at the same time. It halves the time, needs about 32 cores, and each one's load raises the other's CPU time. |
-| `--workload` | `standard` | Or [`marketplace`](benchmark.md#the-marketplace-mix), which needs a lower `--search-rate`. |
+| `--workload` | `standard` | Or [`marketplace`](../../docs/benchmark.md#the-marketplace-mix), which needs a lower `--search-rate`. |
 | `--listings`, `--seed` | 2500000, 1 | |
 | `--write-rate`, `--search-rate` | 1,500 per million listings, 4500 | Per second. |
 | `--warm-up`, `--write-duration` | `60s`, `2m` | Of steps 2 and 3. |
@@ -59,7 +59,7 @@ be saturated: at 10 million listings on 32 cores, give `--search-rate 1000` or l
 ## Your own requests
 
 `rig/scripts/compare_requests.py` compares any searches on two running servers of this machine, without TLS. Load the same
-`listings` index into each with `bench --load-only`. The example's [20 requests](../journal/review-requests.jsonl) are in
+`listings` index into each with `bench --load-only`. The example's [20 requests](../review-requests.jsonl) are in
 neither benchmark mix, and take about 4 minutes.
 
 ```sh

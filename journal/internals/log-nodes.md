@@ -1,13 +1,13 @@
 # Log nodes
 
 Three or five log nodes keep the home log in one Raft group. A cluster with fewer than three does not start. This page covers their
-restarts and their storage; [Membership](membership.md#replace-a-node) covers their replacement, and [log layouts](log-layouts.md) their regions.
+restarts and their storage; [Membership](../../docs/membership.md#replace-a-node) covers their replacement, and [log layouts](../../docs/recovery.md#choose-a-log-layout) their regions.
 
 ## What happens when
 
 | event | result |
 | --- | --- |
-| A new cluster starts | It waits for [`tidemark bootstrap`](deployment.md#4-bootstrap-and-use-it), which needs every log node up and empty. |
+| A new cluster starts | It waits for [`tidemark bootstrap`](../../docs/deployment.md#4-bootstrap-and-use-it), which needs every log node up and empty. |
 | The leader dies, pauses or is cut off | Another node leads about 100 ms after the election timeout, or later if the old leader still answers heartbeats. A leader that is stopped with SIGTERM hands over first. |
 | The leader's disk, CPU or network is [slow](#a-slow-leader) | It hands over after about 1 s. |
 | The leader's disk hangs, or its entries reach no follower | It stops leading after 4 election timeouts without a sync, or 12 without a completed write, if the other nodes form a majority. Each repetition doubles these times. |
@@ -17,11 +17,11 @@ restarts and their storage; [Membership](membership.md#replace-a-node) covers th
 | A member's Raft port answers nothing for 5 s | Its connections are replaced. That time doubles, up to 320 s, while a follower answers on the new connections without catching up, as behind a slow link. |
 | The leader logs `cannot send the log to member` | It starts that node's admission again, or hands over if the node is already a member. |
 | The followers cannot connect to the leader, or only they reach some region | It hands over after 5 s. |
-| A node restarts | It cannot tell an old disk from a current one, so it never votes below its [witness](#the-witness). It needs answers from a majority, and waits 1 s for the others. |
+| A node restarts | It cannot tell an old disk from a current one, so it never votes below its [acknowledgement marker](#the-acknowledgement-marker). It needs answers from a majority, and waits 1 s for the others. |
 | A node reboots | It asks every other log node for its term and log, and then never votes below them. |
 | A node reboots while another is dead, of five | It keeps its log and takes a new member id, which the leader swaps in. Writes continue, after an election if its term is above the leader's. |
 | A node reboots while another is dead, of three | **Writes stop** until the dead node is started or replaced. An empty replacement is enough. |
-| Every node stops, and only a majority returns | Writes resume if a majority still has its witness. Otherwise they wait for every node. |
+| Every node stops, and only a majority returns | Writes resume if a majority still has its marker. Otherwise they wait for every node. |
 | Most nodes reboot | They also need answers from a majority of the log nodes in their topology, including added ones that their disks do not list as members. If the cluster has other regions, they first get that topology from two voting relays of one of them, or from all three if one is empty. **Writes stop** until such a region is reachable. |
 | A node starts with an empty disk | It joins under a new member id, and copies the log or a checkpoint. It never starts a new history by itself. |
 | A node is behind the retained log | It copies a checkpoint of the document store from the leader or from a nearer region, verifies its checksums, and copies the log after it. If that fails, it tries another log node. If the disk has no room for both, it deletes its obsolete store first. |
@@ -30,7 +30,7 @@ restarts and their storage; [Membership](membership.md#replace-a-node) covers th
 | Any other file of the log is corrupt | The node names the file and rejoins as empty. It deletes nothing until the other nodes have a leader. A segment that the store already includes is just deleted. |
 | A file cannot be read | The node names the file, leaves the group, deletes nothing and retries every second. It rejoins as empty only if reads still fail 10 s after a majority without it holds the whole log. A segment that the store already includes is just deleted. |
 | The log or the store cannot be written or accessed | The node names the file, leaves the group and retries every second. Meanwhile it counts as dead. |
-| A node holds another cluster's history, or writes that a restore, a rollback of the disks or an [override](#overrides) has abandoned | It stays out, keeps its data and logs `holds another history`. Empty its data directory to make it join. |
+| A node holds another cluster's history, or writes that a restore, a rollback of the disks or an [override](../../docs/recovery.md#overrides) has abandoned | It stays out, keeps its data and logs `holds another history`. Empty its data directory to make it join. |
 
 Acknowledged writes survive as long as fewer than half of the log nodes have an old, empty or corrupt disk at the same
 time. A node counts from the loss until `tidemark_raft_recovered` is 1 again. Restart log nodes one at a time, and wait
@@ -60,62 +60,33 @@ scale with `raft.election_timeout`. It logs `stops leading term N, because it is
 - If the same delays show on its successor from the start, the load is their cause, and they cause no handover for 10 minutes.
 - Repeated handovers of one node double the 0.6 s each time, up to 19 s.
 
-## The witness
+## The acknowledgement marker
 
 Before a log node or a relay confirms anything, it also notes the position in a small file under `/dev/shm/tidemark-*`. That
 file outlives the process but not the boot, and restoring a data directory does not roll it back. With it, a restarted
 node needs only a majority of its group, itself included:
 
-- A log node votes only for a log that has everything in its witness, so old disks lose no write, however many they are.
-- A relay answers only if its disk has everything in its witness.
+- A log node votes only for a log that has everything in its marker, so old disks lose no write, however many they are.
+- A relay answers only if its disk has everything in its marker.
 
-A node has no witness after a reboot, on another machine, in a new container with its own `/dev/shm`, or without a tmpfs there. A log node
+A node has no marker after a reboot, on another machine, in a new container with its own `/dev/shm`, or without a tmpfs there. A log node
 then needs an answer from every member, or a leader that has a majority without it. A relay needs both peers, or one peer, home and 31 s. While a peer is being replaced, it can need home in either case. The node also
-takes a new incarnation number, which its peers store. They thereby reject a witness that it has left on an earlier machine.
+takes a new incarnation number, which its peers store. They thereby reject a marker that it has left on an earlier machine.
 
-A peer that is down misses that number. A relay's witness therefore also expires 30 s after its process has stopped running, so have a
+A peer that is down misses that number. A relay's marker therefore also expires 30 s after its process has stopped running, so have a
 supervisor restart relays at once. While one voting relay is down, a second one that restarts votes as follows:
 
-| its witness | home is reachable | the region is cut off |
+| its marker | home is reachable | the region is cut off |
 | --- | --- | --- |
 | Is unexpired, on the machine on which it last reached both peers | At once | At once |
 | Has expired on that machine, or its disk is old. It is renewed after 31 s. | Once the region has caught up | Not before the third relay returns |
 | Is missing | The same, but 31 s after its start at the earliest. Further restarts within 30 s do not wait again. | The same |
 
-After a reboot of most log nodes, the last two rows [also need the third relay](guarantees.md#what-stops-service), until the read point has passed that reboot.
-
-## The fault model
-
-| assumption | applies to |
-| --- | --- |
-| Processes may crash or pause, and messages may be lost, delayed, reordered or duplicated, at any time. A reboot loses the witness and unsynced data. | All nodes |
-| While a node is stopped, its disk may be replaced by any earlier copy, emptied or corrupted, and the node may move to any machine. Fewer than half of a group have such a disk at once. | All nodes |
-| One process at a time runs under a node's name, and memory is never rolled back. Restore a virtual machine from its disks, never from a snapshot of its memory, and do not resume a suspended one whose node has run elsewhere. | All nodes |
-| A restore, an override, or a recovery with neither a witness nor an active majority continues the Raft terms at the wall clock's milliseconds. If one follows another, the clocks show a later time at the second. | Log nodes |
-| The monotonic clocks of two machines differ in rate by less than 3%. | Relays |
-
-## Overrides
-
-**One of three is dead, another has rebooted, and no replacement is at hand.** Start the restarted node with
-`tidemark node --force-recovery`. It then needs answers from a majority only, itself included. The option applies to that
-one start. Use it only if the node's disk is the one that it last ran on: with an old disk, acknowledged writes are lost. The dead node does not
-learn the new incarnation number until it returns, so do not move the forced node back to an earlier machine before then.
-For the regions, the option counts as a reboot of most log nodes: [positions continue at the wall clock](backup.md#what-becomes-of-the-promises).
-
-**Most log nodes have rebooted, and reach no other region.** They log `cannot vote before the voting relays of another region answer`. If home has been neither
-moved nor restored elsewhere since their disks were written, start each with `--force-recovery`.
-
-**No disk has the writes in the witnesses,** as after all data directories were restored from snapshots without a reboot. The nodes log
-`has confirmed the log through`, and elect no leader. To accept the loss of those writes, start each with `--force-recovery`.
-
-**A majority of the disks is lost.** The remaining nodes elect no leader. Stop every log node, copy the `log` directory
-of the most recent survivor into the data directory of each other log node, and start them all. Writes that the survivor
-had not received are lost; if a region holds them, [export them, re-seed and load them](backup.md#export-the-writes-after-a-backup). With no survivor, [restore a
-backup](backup.md#restore), or run `tidemark bootstrap` to start an empty history.
+After a reboot of most log nodes, the last two rows [also need the third relay](../../docs/guarantees.md#what-stops-service), until the read point has passed that reboot.
 
 ## Log retention
 
-A node keeps [`raft.retention_bytes`](configuration.md#the-home-log) of the log that its store includes, so a longer outage of another node needs a
+A node keeps [`raft.retention_bytes`](../../docs/configuration.md#the-home-log) of the log that its store includes, so a longer outage of another node needs a
 checkpoint. A restart reduces that to 256 MB, which the node reads before it votes. The leader keeps up to `raft.max_retention_bytes` for a
 follower that is copying a checkpoint or catching up.
 
@@ -131,6 +102,44 @@ disk included, it names the file, leaves the Raft group, and reopens the store e
 A table file that stays unreadable, as with a bad sector, is replaced with the whole store.
 
 Sources are compressed one by one, with a dictionary that each node trains on an index's first 4 MiB. The dictionary holds
-fragments of those documents until the index is deleted. An [attribute update](writes.md#attribute-updates) stores only
+fragments of those documents until the index is deleted. An [attribute update](../../docs/writes.md#attribute-updates) stores only
 its values. 20 million listings of 900 bytes take 10 GB after a load, and up to 14 GB under writes. The store frees obsolete files at 128 MiB/s, to keep the log's syncs short, so they stay for some seconds after a compaction. Add `raft.retention_bytes`
 and `channel.retention_bytes` to size a log node's disk.
+
+## With log nodes in three regions
+
+- *Home* is the region that leads whenever it can. A leader elsewhere hands over once a log node at home has been current for 5 s, is not [slow](#a-slow-leader), and reaches every region that the leader reaches.
+  Each further handover within 5 minutes doubles that time, up to 80 s.
+- A log node adds its longest round trip to another log node to `raft.election_timeout`, and to its other timeouts.
+- Relays and backfills read from a log node of their own region, or else from the nearest. `parent` in `GET /_replication` names that region.
+- A log node copies a checkpoint from the nearest current one. From another region, the copy takes only what the link has to spare. The node also stores the log that is committed meanwhile, in at most half of its free disk, so the copy may outlast the [retention](#log-retention).
+- A drain that would leave one region with half of the log nodes gets 400. Add the new node first.
+
+## Write results
+
+**A change of leader fails no write.** If a gateway loses its connection to the leader, it sends the write again, to the
+same leader or the next, until the write's `timeout` ends. The write is executed once, and gets its
+original result. The outcome stays unknown only if:
+
+- no leader confirms the write within its `timeout`;
+- home has been unreachable for 3 s; or
+- its *receipt*, the stored result, has been evicted from its gateway's share before the write is sent again. Each log node keeps 32 MiB of receipts, or 1/32 of a heap under 1 GiB,
+  also through restarts and checkpoints. Three quarters hold the latest ones. The rest is shared equally among the last 128 or more gateway processes for their
+  older ones, so that a paused gateway finds its own. A request takes 200 bytes, and each item about 7 or its error's text.
+
+While a log node catches up, a new leader could save nothing until that node has copied the log. A result then waits for the next tick, up to 100 ms, so that
+the write becomes searchable even if the leader fails.
+
+## Changes of the catalog
+
+The same rules hold for every administrative change: of an index, its settings, aliases and rebuilds, of the nodes and
+regions, of the cluster settings, and a re-seed. The gateway sends it again until its `timeout` ends or its client disconnects.
+
+- It takes effect at most once, before its `timeout` ends or never.
+- Whatever its response was, it never takes effect after a change that was sent after that response.
+- It gets 409 `concurrent_change_exception` if its index or rebuild was created or restored while it was on its way to home, or if the leader
+  cannot exclude that, as when it has started since. A new request then succeeds. Home knows when the request reached the gateway to within
+  half a second. On Linux, that and the `timeout` include a wait in the socket of a paused gateway.
+- A pipelined change is dated likewise, and not by the response before it. It does apply to an index that an earlier request of the pipeline has created or changed.
+
+A delay in a proxy is invisible to the gateway. If such a delete hits a recreated index, [restore it](../../docs/backup.md#deleted-indexes).
