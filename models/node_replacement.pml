@@ -6,16 +6,20 @@
  * after a restore of home, whose position then bounds no point. As in relay_replacement.pml, which has the steps of one
  * replacement and of a read, that loss does not happen during a replacement.
  *
- * With LOG, the nodes are log nodes that fail and return at any time. MEMBERS is the bit set of the first members.
+ * With LOG, the nodes are log nodes that fail and return at any time. MEMBERS is the bit set of the first members. The catalog
+ * names the log nodes and the replaced one; the Raft configuration follows in separate steps (MembershipPlanner).
  *
- * Checked: a read returns no less than an earlier one; no zone gets a majority; the log keeps three members, and a step
- * never takes its majority of running members away.
+ * Checked: a read returns no less than an earlier one; no zone gets a majority, or half of the log's members; the log keeps three
+ * members; and a spare, which health does not report as a problem, is no member.
  *
  * Each flag removes one rule:
  *   ANY_ZONE          a vote moves to any spare
  *   ANY_PEERS         a relay is replaced while another voter has not recovered
  *   LOST_IS_DRAINED   a recovering relay does not wait for a lost peer, as it does not for one that an operator drains
  *   SHRINK_ODD        a log of odd size drops its lost member without a spare
+ *   ADMIT_FIRST       the successor is admitted before the replaced member is removed
+ *   REMOVE_FIRST      the replaced member is removed before the successor is admitted
+ *   EARLY_SPARE       the replaced member becomes a spare before its removal is committed
  */
 #ifndef MEMBERS
 #define MEMBERS 7
@@ -39,27 +43,57 @@ inline choose_nodes() { select(a : 0 .. 4); select(b : 0 .. 4) }
 #ifdef SHRINK_ODD
 #define MAY_SHRINK true
 #else
-#define MAY_SHRINK (COUNT(members) % 2 == 0)
+#define MAY_SHRINK (COUNT(log_nodes) % 2 == 0)
 #endif
-byte members = MEMBERS, up = 31;
+#ifdef ADMIT_FIRST
+#define REMOVED_WITH_ADMISSION 0
+#else
+#define REMOVED_WITH_ADMISSION replaced
+#endif
+#ifdef REMOVE_FIRST
+#define MAY_REMOVE true
+#else
+#define MAY_REMOVE ((log_nodes & ~members) == 0)
+#endif
+#ifdef EARLY_SPARE
+#define NON_MEMBERS (~members | replaced)
+#else
+#define NON_MEMBERS (~members)
+#endif
+#define HAS_ZONE_HALF(set) (2 * COUNT(9 & (set)) >= COUNT(set) || 2 * COUNT(20 & (set)) >= COUNT(set))
+byte log_nodes = MEMBERS, members = MEMBERS, replaced, up = 31;  /* bit sets */
+
+/* A joint change needs a majority of both configurations. */
+inline change_members() {
+  if
+  :: IS_MAJORITY(up, members) && IS_MAJORITY(up, next) ->
+     assert(COUNT(next) >= 3 && !HAS_ZONE_MAJORITY(next));
+     assert(HAS_ZONE_HALF(members) || !HAS_ZONE_HALF(next));
+     members = next
+  :: else
+  fi
+}
 
 init {
   do
   :: atomic {
        choose_nodes();
-       next = members & ~BIT(a);
+       next = log_nodes & ~BIT(a);
        if
        :: up = up ^ BIT(a)
-       :: HAS(members & ~up, a) && IS_MAJORITY(up, members) ->
+       :: !replaced && HAS(log_nodes & ~up, a) && IS_MAJORITY(up, members) ->
           if
-          :: MAY_SHRINK -> members = (IS_ALLOWED(next) -> next : members)
-          :: else ->
-             next = next | BIT(b);
-             members = (HAS(up & ~members, b) && IS_ALLOWED(next) -> members | BIT(b) : members)
-          fi;
-          assert(COUNT(members) >= 3 && IS_MAJORITY(up, members));
-          assert(!HAS_ZONE_MAJORITY(members))
+          :: MAY_SHRINK && IS_ALLOWED(next) -> replaced = BIT(a)
+          :: !MAY_SHRINK && HAS(up & ~log_nodes, b) && IS_ALLOWED(next | BIT(b)) ->
+             log_nodes = log_nodes | BIT(b); replaced = BIT(a)
+          :: else
+          fi
+       :: HAS(log_nodes & ~members & ~replaced & up, a) ->
+          next = (members | BIT(a)) & ~REMOVED_WITH_ADMISSION; change_members()
+       :: (members & replaced) && MAY_REMOVE -> next = members & ~replaced; change_members()
+       :: replaced && HAS(log_nodes & NON_MEMBERS & (replaced | ~up), a) -> log_nodes = next; replaced = 0
        fi;
+       assert((members & ~log_nodes) == 0);
        a = 0; b = 0; next = 0
      }
   od

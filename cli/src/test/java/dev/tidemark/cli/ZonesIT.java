@@ -7,8 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.RestRequest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -54,7 +60,7 @@ class ZonesIT {
             waitUntilReplaced(SPARE_NODE, FIRST_NODE);
 
             processes.killNode(FIRST_NODE);
-            waitFor("two copies of each shard outside zone a").untilAsserted(() -> {
+            waitUntilAsserted("two copies of each shard outside zone a", () -> {
                 assertThat(fetchNode(FIRST_NODE).path("replica_count").asInt()).isZero();
                 assertThat(fetchHealth().path("problems"))
                         .map(JsonNode::asString)
@@ -72,7 +78,7 @@ class ZonesIT {
     }
 
     private void waitUntilReplaced(String lostNode, String successor) {
-        waitFor("the replacement of " + lostNode).untilAsserted(() -> {
+        waitUntilAsserted("the replacement of " + lostNode, () -> {
             JsonNode health = fetchHealth();
             assertThat(health.path("problems")).isEmpty();
             assertThat(health.path("warnings").toString())
@@ -85,10 +91,36 @@ class ZonesIT {
     }
 
     private void waitUntilUsed(String node) {
-        waitFor("replicas on " + node).untilAsserted(() -> {
+        waitUntilAsserted("replicas on " + node, () -> {
             assertThat(fetchNode(node).path("replica_count").asInt()).isPositive();
             assertThat(fetchHealth().path("problems")).isEmpty();
         });
+    }
+
+    /** The message of a timeout has the health, the votes and the placement, because CI keeps no logs. */
+    private void waitUntilAsserted(String description, ThrowingRunnable assertion) {
+        try {
+            waitFor(description).untilAsserted(assertion);
+        } catch (ConditionTimeoutException e) {
+            throw new AssertionError(
+                    Stream.of("/_cluster/health", "/_cluster/nodes", "/_cat/shards?v")
+                            .map(this::describeResponse)
+                            .collect(Collectors.joining("\n", e.getMessage() + "\n", "")),
+                    e);
+        }
+    }
+
+    private String describeResponse(String path) {
+        try {
+            return "GET " + path + ": "
+                    + new String(
+                            cluster.getTarget(HOME)
+                                    .execute(RestRequest.create("GET", path))
+                                    .body(),
+                            StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            return "GET " + path + ": " + e;
+        }
     }
 
     private JsonNode fetchNode(String node) throws IOException {

@@ -141,6 +141,19 @@ public record Topology(
         return streamLogNodes().map(NodeSpec::name).toList();
     }
 
+    /** Returns whether the number of log nodes is stable: none is draining, and the log is not moving to another region. */
+    public boolean areLogNodesStable() {
+        return logMembership.leavingRegion() == null
+                && streamLogNodes().allMatch(node -> getState(node.name()) == NodeState.ACTIVE);
+    }
+
+    /** Returns {@link LogMembership#replacedNode}, unless an operator's change of the log nodes has cancelled the replacement. */
+    public Optional<String> findReplacedLogNode() {
+        List<String> logNodes = listLogNodes();
+        return Optional.ofNullable(logMembership.replacedNode())
+                .filter(node -> logNodes.contains(node) && logNodes.size() % 2 == 0 && areLogNodesStable());
+    }
+
     public List<String> listHomeLogNodes() {
         return listNodes(homeRegion, Role.LOG);
     }

@@ -56,7 +56,9 @@ record PlacementHealth(Topology topology, String region, List<IndexMetadata> ind
 
     private List<String> listRisks(Set<String> zoneNodes) {
         List<String> risks = new ArrayList<>();
-        describeQuorumRisk(zoneNodes, topology.listLogNodes(), "log nodes").ifPresent(risks::add);
+        List<String> logNodes = new ArrayList<>(topology.listLogNodes());
+        topology.findReplacedLogNode().ifPresent(logNodes::remove);
+        describeQuorumRisk(zoneNodes, logNodes, "log nodes").ifPresent(risks::add);
         describeQuorumRisk(zoneNodes, topology.listVotingRelays(region), "voting relays")
                 .ifPresent(risks::add);
         if (zoneNodes.containsAll(topology.listAssignableNodes(region, Role.GATEWAY))) {

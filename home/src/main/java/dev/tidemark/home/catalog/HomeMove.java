@@ -19,12 +19,14 @@ public record HomeMove(CatalogEditor editor) {
      * @param unavailableNodes the log nodes that are not known to be members that follow the leader closely
      * @param leavingNodes the spare and drained log nodes that may still be members
      * @param outdatedRegions those in which no majority of the voting relays is known to have stored the current log nodes
+     * @param nonMemberNodes the log nodes that are known not to be members
      */
     public record GroupStatus(
             String leaderNode,
             List<String> unavailableNodes,
             List<String> leavingNodes,
-            List<String> outdatedRegions) {}
+            List<String> outdatedRegions,
+            List<String> nonMemberNodes) {}
 
     public Catalog beginMove(String region) {
         Topology topology = getTopology();

@@ -67,16 +67,19 @@ public record ReplacementPolicy(Topology topology, long seqNo, RegionStatus stat
         return Optional.empty();
     }
 
-    /**
-     * A group of odd size first admits a spare. A group of even size survives as many failures with one member less, so its lost member
-     * becomes a spare once the others have caught up.
-     */
     private Optional<Topology> planLogStep() {
+        return topology.logMembership().replacedNode() == null ? beginLogReplacement() : endLogReplacement();
+    }
+
+    /**
+     * A group of odd size exchanges its lost member for a spare, in one change of the Raft configuration. A group of even size survives as
+     * many failures with one member less, so it only removes its lost member.
+     */
+    private Optional<Topology> beginLogReplacement() {
         List<String> members = topology.listLogNodes();
         LogMembership membership = topology.logMembership();
-        if (membership.leavingRegion() != null
+        if (!topology.areLogNodesStable()
                 || !group.leavingNodes().isEmpty()
-                || !members.stream().allMatch(this::isActive)
                 || !group.unavailableNodes().stream().allMatch(topology::isLost)
                 || 2 * group.unavailableNodes().size() > members.size()) {
             return Optional.empty();
@@ -84,18 +87,41 @@ public record ReplacementPolicy(Topology topology, long seqNo, RegionStatus stat
         Stream<String> lostMembers = group.unavailableNodes().stream().filter(this::isInRegion);
         if (members.size() % 2 == 0) {
             return lostMembers
-                    .filter(member -> !createsMajority(members, removeNode(members, member)))
-                    .map(member -> topology.withLogMembership(membership.addSpareNode(member)))
-                    .filter(next -> next.findUnmetRoleMinimum().isEmpty())
-                    .findFirst();
+                    .filter(member -> !createsMajority(members, removeNode(members, member)) && canBecomeSpare(member))
+                    .findFirst()
+                    .map(member -> topology.withLogMembership(membership.withReplacedNode(member)));
         }
         List<String> spares = membership.spareNodes().stream()
                 .filter(spare -> isInRegion(spare) && isActive(spare) && !topology.isLost(spare))
                 .toList();
         return lostMembers
-                .flatMap(member -> findSuccessor(members, member, spares).stream())
+                .flatMap(member -> findSuccessor(members, member, spares)
+                        .map(spare -> membership.removeSpareNodes(spare::equals).withReplacedNode(member))
+                        .stream())
                 .findFirst()
-                .map(spare -> topology.withLogMembership(membership.removeSpareNodes(spare::equals)));
+                .map(topology::withLogMembership);
+    }
+
+    /**
+     * The replaced node stays a log node, and so a problem in health, until it has left the Raft group. A successor that is lost before its
+     * admission becomes a spare instead.
+     */
+    private Optional<Topology> endLogReplacement() {
+        LogMembership ended = topology.logMembership().withReplacedNode(null);
+        Optional<String> replacedNode = topology.findReplacedLogNode().filter(this::canBecomeSpare);
+        if (replacedNode.isEmpty()) {
+            return Optional.of(topology.withLogMembership(ended));
+        }
+        return Stream.concat(replacedNode.stream(), topology.lostNodes().stream())
+                .filter(group.nonMemberNodes()::contains)
+                .findFirst()
+                .map(node -> topology.withLogMembership(ended.addSpareNode(node)));
+    }
+
+    private boolean canBecomeSpare(String node) {
+        return topology.withLogMembership(topology.logMembership().addSpareNode(node))
+                .findUnmetRoleMinimum()
+                .isEmpty();
     }
 
     /** Returns the available spare whose zone has the fewest other votes. */

@@ -47,8 +47,8 @@ public interface ReplicatedLog extends AutoCloseable {
     boolean isRecovered();
 
     /**
-     * Returns whether this leader knows that no member needs the drained or spare log node {@code node} any more: its removal is
-     * committed, and every member that answers has applied it. A log without members returns true.
+     * Returns whether this leader knows that no member needs the log node {@code node}: it was not admitted, or its removal is
+     * committed, and every member that answers has applied that. A log without members returns true.
      */
     default boolean hasLeftGroup(String node) {
         return true;

@@ -168,7 +168,12 @@ final class MembershipMonitor {
         List<String> outdatedRegions = topology.listRegions().stream()
                 .filter(region -> !hasStoredLogNodes(topology.listVotingRelays(region)))
                 .toList();
-        return new HomeMove.GroupStatus(log.findLeader().orElse(""), unavailableNodes, leavingNodes, outdatedRegions);
+        return new HomeMove.GroupStatus(
+                log.findLeader().orElse(""),
+                unavailableNodes,
+                leavingNodes,
+                outdatedRegions,
+                logNodes.stream().filter(log::hasLeftGroup).toList());
     }
 
     private boolean hasStoredLogNodes(List<String> votingRelays) {

@@ -36,14 +36,14 @@ class HomeMoveTest {
         createCatalog(3, 3, 0, 0);
         catalog = createMove().beginMove("eu");
         assertThat(createMove().planStep(createStatus("us-1"))).isEmpty();
-        assertThat(createMove().planStep(new GroupStatus("eu-1", List.of("eu-3"), List.of(), List.of())))
+        assertThat(createMove().planStep(new GroupStatus("eu-1", List.of("eu-3"), List.of(), List.of(), List.of())))
                 .isEmpty();
         assertThatThrownBy(() -> createMove().beginMove("ap")).hasMessageContaining("still moving to region [eu]");
 
         for (String node : List.of("us-1", "us-2", "us-3")) {
             catalog = createMove().planStep(createStatus("eu-1")).orElseThrow();
             assertThat(catalog.topology().logMembership().spareNodes()).endsWith(node);
-            assertThat(createMove().planStep(new GroupStatus("eu-1", List.of(), List.of(node), List.of())))
+            assertThat(createMove().planStep(new GroupStatus("eu-1", List.of(), List.of(node), List.of(), List.of())))
                     .isEmpty();
         }
         catalog = createMove().planStep(createStatus("eu-1")).orElseThrow();
@@ -58,8 +58,8 @@ class HomeMoveTest {
     void waitsBeforeEachStepUntilEveryOtherRegionHasStoredTheTopology() {
         createCatalog(5, 3, 0, 0);
         catalog = createMove().beginMove("eu");
-        GroupStatus thirdRegionOutdated = new GroupStatus("eu-1", List.of(), List.of(), List.of("ap"));
-        GroupStatus oldHomeOutdated = new GroupStatus("eu-1", List.of(), List.of(), List.of("us"));
+        GroupStatus thirdRegionOutdated = new GroupStatus("eu-1", List.of(), List.of(), List.of("ap"), List.of());
+        GroupStatus oldHomeOutdated = new GroupStatus("eu-1", List.of(), List.of(), List.of("us"), List.of());
 
         for (int step = 0; step < 5; step++) {
             assertThat(createMove().planStep(thirdRegionOutdated)).isEmpty();
@@ -111,6 +111,6 @@ class HomeMoveTest {
     }
 
     private static GroupStatus createStatus(String leaderNode) {
-        return new GroupStatus(leaderNode, List.of(), List.of(), List.of());
+        return new GroupStatus(leaderNode, List.of(), List.of(), List.of(), List.of());
     }
 }

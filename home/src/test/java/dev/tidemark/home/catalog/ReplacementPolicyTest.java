@@ -6,6 +6,7 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
@@ -28,6 +29,8 @@ class ReplacementPolicyTest {
     private final Set<String> expiredNodes = new HashSet<>();
     private final Set<String> recoveringNodes = new HashSet<>();
     private final List<String> leavingNodes = new ArrayList<>();
+    private final List<String> joiningNodes = new ArrayList<>();
+    private boolean isChangeCommitted = true;
 
     @Test
     void replacesALostRelayOnlyWhileTheOthersHaveRecoveredAndKeepsItAsASpare() {
@@ -88,12 +91,50 @@ class ReplacementPolicyTest {
         assertLogNodes("a1", "b1", "c2");
 
         leavingNodes.clear();
-        topology = planStep().orElseThrow();
-        recoveringNodes.add("c1");
+        isChangeCommitted = false;
         assertLogNodes("a1", "b1", "c1", "c2");
 
-        recoveringNodes.clear();
+        isChangeCommitted = true;
         assertLogNodes("a1", "b1", "c1");
+    }
+
+    @Test
+    void makesAReplacedLogNodeASpareOnlyAfterItsRemovalEvenIfItHasReturned() {
+        beginReplacement();
+        expiredNodes.clear();
+        assertLogNodes("a1", "b1", "c1", "c2");
+
+        isChangeCommitted = true;
+        assertLogNodes("a1", "b1", "c2");
+    }
+
+    @Test
+    void selectsAnotherSuccessorIfTheFirstIsLostBeforeItsAdmission() {
+        beginReplacement();
+        expiredNodes.add("c2");
+
+        assertLogNodes("a1", "b1", "c1", "c3");
+        assertThat(topology.findReplacedLogNode()).contains("c1");
+    }
+
+    @Test
+    void cancelsTheReplacementOfALogNodeWhenAnotherIsDrained() {
+        beginReplacement();
+        topology = topology.withNodeState("a1", NodeState.DRAINING);
+        assertThat(topology.findReplacedLogNode()).isEmpty();
+
+        assertLogNodes("a1", "b1", "c1", "c2");
+        assertThat(topology.logMembership().replacedNode()).isNull();
+    }
+
+    /** Loses {@code c1}, whose successor {@code c2} is not admitted yet. */
+    private void beginReplacement() {
+        createNodes(Role.LOG, "a1", "b1", "c1", "c2", "c3");
+        topology = topology.withLogMembership(new LogMembership(List.of("c2", "c3"), null));
+        isChangeCommitted = false;
+        joiningNodes.add("c2");
+        expiredNodes.add("c1");
+        assertLogNodes("a1", "b1", "c1", "c2");
     }
 
     @Test
@@ -175,7 +216,12 @@ class ReplacementPolicyTest {
                         .filter(unavailableNodes::contains)
                         .toList(),
                 leavingNodes,
-                List.of());
+                List.of(),
+                isChangeCommitted
+                        ? topology.findReplacedLogNode().stream().toList()
+                        : topology.listLogNodes().stream()
+                                .filter(joiningNodes::contains)
+                                .toList());
         Set<String> upNodes = topology.nodes().stream()
                 .map(NodeSpec::name)
                 .filter(node -> !expiredNodes.contains(node))

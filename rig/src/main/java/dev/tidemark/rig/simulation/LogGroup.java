@@ -134,9 +134,16 @@ final class LogGroup {
     }
 
     private void readmitMembers() {
+        Optional<String> replacedNode = committedTopology.get().findReplacedLogNode();
         for (String node : committedTopology.get().listLogNodes()) {
             LogNode former = formerMembers.get(node);
-            if (former != null && reachesMajority(former)) {
+            if (former != null
+                    && !replacedNode.equals(Optional.of(node))
+                    && reachesMajority(former)
+                    && replacedNode
+                            .filter(members::containsKey)
+                            .map(this::tryRemoveMember)
+                            .orElse(true)) {
                 members.put(node, formerMembers.remove(node));
             }
         }
@@ -144,18 +151,26 @@ final class LogGroup {
 
     private void maybeRemoveMember() {
         List<String> logNodes = committedTopology.get().listLogNodes();
+        Optional<String> replacedNode = committedTopology
+                .get()
+                .findReplacedLogNode()
+                .filter(_ -> members.keySet().containsAll(logNodes));
         members.keySet().stream()
                 .filter(node -> !removalsSuspended
-                        && !logNodes.contains(node)
+                        && (!logNodes.contains(node) || replacedNode.equals(Optional.of(node)))
                         && simulation.getRandom().nextInt(MEAN_REMOVAL_HEARTBEAT_COUNT) == 0)
                 .findFirst()
-                .ifPresent(node -> {
-                    if (findLeader().equals(Optional.of(node))) {
-                        deposeLeader();
-                    } else {
-                        formerMembers.put(node, members.remove(node));
-                    }
-                });
+                .ifPresent(this::tryRemoveMember);
+    }
+
+    /** Returns false if {@code node} is the leader, which only steps down. */
+    private boolean tryRemoveMember(String node) {
+        if (findLeader().equals(Optional.of(node))) {
+            deposeLeader();
+            return false;
+        }
+        formerMembers.put(node, members.remove(node));
+        return true;
     }
 
     private boolean reachesMajority(LogNode member) {

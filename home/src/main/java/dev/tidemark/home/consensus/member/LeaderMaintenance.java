@@ -127,37 +127,41 @@ final class LeaderMaintenance {
                         context, incarnations, logNodes, member.getIdentity(), member.listAppliedMembers())
                 .thenAcceptAsync(
                         round -> {
-                            formerMembers = !isChangePending
-                                            && round.findAnswer(context.node().name())
-                                                    .isPresent()
-                                    ? collectFormerMembers(topology, round)
-                                    : Set.of();
                             inactiveNodeTerm = led.hasEnded() ? 0 : round.findHighestInactiveTerm(member.getIdentity());
                             lastRound = new LeaderRound(round, System.nanoTime());
                             SpareFence.sendFences(context, round);
                             failoverDelayed = followerLag.pollFailoverDelayed(
                                     context.node().name(), logNodes.size(), round);
                             if (isChangePending) {
-                                maybeAbortChange(member, logNodes, round);
+                                maybeAbortChange(member, round);
                             } else {
-                                changeMembers(member, led, logNodes, round);
+                                changeMembers(member, led, round);
                             }
+                            formerMembers = !isChangePending
+                                            && !isChangingMembers()
+                                            && round.findAnswer(context.node().name())
+                                                    .isPresent()
+                                    ? collectFormerMembers(topology, round)
+                                    : Set.of();
                         },
                         context.loop());
     }
 
+    /** A node's own answer does not count, because a leader sends nothing more to a member that it has removed. */
     private static Set<String> collectFormerMembers(Topology topology, StatusRound round) {
         return topology.nodes().stream()
-                .filter(node -> node.hasRole(Role.LOG) && !topology.servesAs(node, Role.LOG))
+                .filter(node -> node.hasRole(Role.LOG))
                 .map(NodeSpec::name)
                 .filter(node -> round.answers().stream()
+                        .filter(answer -> !answer.identity().id().node().equals(node))
                         .noneMatch(answer -> answer.listMemberNodes().contains(node)))
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    private void changeMembers(RatisMember member, TermAppends led, List<String> logNodes, StatusRound round) {
+    private void changeMembers(RatisMember member, TermAppends led, StatusRound round) {
+        Topology topology = context.getTopology();
         List<MemberId> members = member.listStableMembers();
-        Optional<List<MemberId>> change = MembershipPlanner.planChange(member.getIdentity(), members, logNodes, round);
+        Optional<List<MemberId>> change = MembershipPlanner.planChange(member.getIdentity(), members, topology, round);
         if (led.hasEnded() || members.isEmpty() || change.isEmpty()) {
             return;
         }
@@ -171,11 +175,13 @@ final class LeaderMaintenance {
         membershipChange = member.changeMembers(pendingMembers);
     }
 
-    private void maybeAbortChange(RatisMember member, List<String> logNodes, StatusRound round) {
+    private void maybeAbortChange(RatisMember member, StatusRound round) {
+        Topology topology = context.getTopology();
         List<MemberId> members = member.listStableMembers();
-        List<MemberId> next = MembershipPlanner.planChange(member.getIdentity(), members, logNodes, round)
+        List<MemberId> next = MembershipPlanner.planChange(member.getIdentity(), members, topology, round)
                 .orElse(members);
-        if (!members.isEmpty() && MembershipPlanner.shouldAbortChange(members, pendingMembers, next, logNodes)) {
+        if (!members.isEmpty()
+                && MembershipPlanner.shouldAbortChange(members, pendingMembers, next, topology.listLogNodes())) {
             LOG.info("aborting the change of the members to {}", pendingMembers);
             member.abortAdmission();
         }

@@ -87,6 +87,31 @@ class LogMembershipTest {
     }
 
     @Test
+    void survivesTheLossOfASuccessorAsSoonAsItIsAMember(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            String lost = cluster.listFollowers().getFirst();
+            cluster.killNode(lost);
+            cluster.addNodeSpec("log3");
+            publishTopology(
+                    cluster, 1, cluster.getTopology().withLogMembership(LogMembership.DEFAULT.withReplacedNode(lost)));
+            await().until(() -> cluster.awaitLeader().log().hasLeftGroup("log3"));
+            assertThat(cluster.awaitLeader().log().hasLeftGroup(lost)).isFalse();
+
+            cluster.startNode("log3");
+            await().pollInterval(Duration.ofMillis(1))
+                    .until(() -> cluster.getStatus(cluster.awaitLeader().name())
+                            .listMemberNodes()
+                            .contains("log3"));
+            cluster.killNode("log3");
+
+            await().until(() -> cluster.awaitLeader().log().hasLeftGroup(lost));
+            cluster.writeValues(10, 8);
+        }
+    }
+
+    @Test
     void abortsAnAdmissionOnlyForAReplacementOrAfterTheRemovalOfItsNode() {
         MemberId member = new MemberId("a", "1");
         List<MemberId> members = List.of(member);
@@ -103,6 +128,11 @@ class LogMembershipTest {
                 .isFalse();
         assertThat(MembershipPlanner.shouldAbortChange(
                         members, enlarged, List.of(member, new MemberId("c", "1")), logNodes))
+                .isFalse();
+        List<MemberId> exchanged = List.of(new MemberId("b", "1"));
+        assertThat(MembershipPlanner.shouldAbortChange(members, exchanged, replaced, logNodes))
+                .isTrue();
+        assertThat(MembershipPlanner.shouldAbortChange(members, replaced, exchanged, logNodes))
                 .isFalse();
     }
 
