@@ -200,11 +200,31 @@ final class BufferedIndex {
             }
         }
         if (flush == null && merged.getAsBoolean()) {
-            flush = BackgroundTasks.startTask("index-flush", services::runFlush, diskSegments::openReader);
+            startOpening();
         }
         if (System.nanoTime() - mergeRequestNanos > IDLE_MERGE_INTERVAL_NANOS) {
             requestMerges();
         }
+    }
+
+    /** Takes one step towards adopting the segments that other threads have written. It never waits for a flush. */
+    void pollNewSegments() throws IOException {
+        if (flush == null) {
+            startOpening();
+        } else if (flush.isDone()) {
+            awaitFlush();
+        }
+    }
+
+    /** Adopts every segment that other threads have written. */
+    void adoptNewSegments() throws IOException {
+        awaitFlush();
+        startOpening();
+        awaitFlush();
+    }
+
+    Schema getSchema() {
+        return schema;
     }
 
     boolean isFlushing() {
@@ -259,6 +279,11 @@ final class BufferedIndex {
 
     private BufferSegment createBuffer(boolean searchable) {
         return new BufferSegment(schema, vocabularies, searchable ? null : new SpillFile(writer.getDirectory()));
+    }
+
+    /** Starts a flush without changes. None is running. */
+    private void startOpening() {
+        flush = BackgroundTasks.startTask("index-flush", services::runFlush, diskSegments::openReader);
     }
 
     private void startFlush(boolean nextSearchable) throws IOException {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReader;
@@ -29,6 +30,7 @@ final class DiskSegments implements Closeable {
     private record PendingSuccessor(SegmentSuccessor successor, BooleanSupplier isFinal) {}
 
     private final WriterServices services;
+    private final ReentrantLock additionLock = new ReentrantLock();
 
     // Both maps are keyed by segment name. All three fields are written under this.
     private final Map<String, PendingSuccessor> successors = new ConcurrentHashMap<>();
@@ -45,6 +47,16 @@ final class DiskSegments implements Closeable {
 
     boolean isAdopted(SegmentCommitInfo segment) {
         return adoptedSegments.containsKey(segment.info.name);
+    }
+
+    /** Returns false once the segment has been adopted. */
+    boolean hasSuccessor(String segmentName) {
+        return successors.containsKey(segmentName);
+    }
+
+    /** Returns the lock that a flush holds while the writer has its segment, and this has no successor for it. */
+    ReentrantLock getAdditionLock() {
+        return additionLock;
     }
 
     static List<SegmentReader> listReaders(DirectoryReader reader) {
@@ -116,7 +128,13 @@ final class DiskSegments implements Closeable {
                 obsoleteNames.add(name);
             }
         });
-        DirectoryReader reader = services.openReader();
+        DirectoryReader reader;
+        additionLock.lock();
+        try {
+            reader = services.openReader();
+        } finally {
+            additionLock.unlock();
+        }
         try {
             for (SegmentReader segment : listReaders(reader)) {
                 obsoleteNames.remove(segment.getSegmentName());
@@ -133,8 +151,8 @@ final class DiskSegments implements Closeable {
         }
     }
 
-    /** Returns the segment of {@code reader} that a flush has just added. */
-    SegmentReader findFlushedSegment(DirectoryReader reader) {
+    /** Returns the segment of {@code reader} that a flush has just added. The caller holds {@link #getAdditionLock}. */
+    synchronized SegmentReader findFlushedSegment(DirectoryReader reader) {
         return listReaders(reader).stream()
                 .filter(segment ->
                         !isAdopted(segment.getSegmentInfo()) && !successors.containsKey(segment.getSegmentName()))

@@ -5,6 +5,7 @@ import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.segment.SegmentState;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.IndexWriter;
@@ -13,6 +14,7 @@ import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -22,6 +24,11 @@ import org.apache.lucene.util.IOUtils;
  * @param bufferState the documents of {@code buffer}, which gains no more
  */
 record Flush(List<SegmentState> diskStates, BufferSegment buffer, SegmentState bufferState) {
+    private static final ScopedValue<ReentrantLock> ADDITION_LOCK = ScopedValue.newInstance();
+
+    /** The caller closes {@code reader}, which has the new segment. */
+    record Result(DirectoryReader reader, String segmentName) {}
+
     /** Returns a reader with the changes, each of whose new segments has a successor in {@code diskSegments}. */
     DirectoryReader writeChanges(IndexWriter writer, DiskSegments diskSegments, WriterServices services)
             throws IOException {
@@ -31,22 +38,49 @@ record Flush(List<SegmentState> diskStates, BufferSegment buffer, SegmentState b
         if (bufferState.getLiveCount() == 0) {
             return diskSegments.openReader();
         }
+        return addSegment(writer, diskSegments, services, diskSegments::openReader)
+                .reader();
+    }
+
+    /**
+     * Adds the documents to {@code writer}, and their successor to {@code diskSegments}. Several flushes may write their
+     * files at once. {@code readerSupplier} opens a current reader of {@code writer}.
+     */
+    Result addSegment(
+            IndexWriter writer,
+            DiskSegments diskSegments,
+            WriterServices services,
+            IOSupplier<DirectoryReader> readerSupplier)
+            throws IOException {
         MemoryReader documents = (MemoryReader) FilterLeafReader.unwrap(bufferState.getReader());
         MemoryReader.SortedDocuments sorted = documents.sortForFlush(
                 bufferState.getLiveDocs(), writer.getConfig().getIndexSort());
-        writer.addIndexes(sorted.reader());
-        buffer.deleteSpillFile();
-        DirectoryReader reader = diskSegments.openReader();
+        ReentrantLock lock = diskSegments.getAdditionLock();
+        DirectoryReader reader = null;
         try {
+            ScopedValue.where(ADDITION_LOCK, lock).call(() -> writer.addIndexes(sorted.reader()));
+            buffer.deleteSpillFile();
+            reader = readerSupplier.get();
             SegmentReader segment = diskSegments.findFlushedSegment(reader);
             diskSegments.addSuccessor(
                     segment,
                     SegmentSuccessor.createForFlush(segment, buffer, documents.maxDoc(), sorted.docMap(), services),
                     () -> true);
-            return reader;
+            return new Result(reader, segment.getSegmentName());
         } catch (IOException | RuntimeException | InternalError e) {
             IOUtils.closeWhileHandlingException(reader);
             throw e;
+        } finally {
+            if (lock.isHeldByCurrentThread()) {
+                lock.unlock();
+            }
+        }
+    }
+
+    /** The merge scheduler calls this once the files of an {@code addIndexes} are written, before the writer lists them. */
+    static void lockAddition() {
+        if (ADDITION_LOCK.isBound()) {
+            ADDITION_LOCK.get().lock();
         }
     }
 

@@ -39,9 +39,6 @@ public final class LuceneNodeStorage implements NodeStorage {
     private static final long MIN_BUFFER_BYTES = 1 << 20;
     private static final long MAX_BUFFER_BYTES = 256 << 20;
 
-    /** A backfill fills one buffer and flushes another, and the flush and the vocabularies each need as much again. */
-    private static final int BUFFERS_PER_BACKFILL = 4;
-
     private final Path path;
     private final IndexMetrics metrics;
     private final DiskBudget diskBudget;
@@ -50,13 +47,13 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes;
 
-    private final long backfillBudgetBytes;
     private final AtomicInteger backfillCount = new AtomicInteger();
     private final AtomicInteger verificationEpoch = new AtomicInteger();
 
     private final FlushSchedule.RunningFlushes runningFlushes = new FlushSchedule.RunningFlushes();
     private final List<DerivedIndex.Factory<?>> derivedIndexFactories = new CopyOnWriteArrayList<>();
 
+    private volatile BackfillLimits backfillLimits;
     private volatile boolean writesNewFormats = true;
     private volatile TaskRunner taskRunner = (_, _, action) -> action.run();
     private volatile SegmentWarmer segmentWarmer = (_, _) -> {};
@@ -91,7 +88,8 @@ public final class LuceneNodeStorage implements NodeStorage {
             long maxMappingCount) {
         mappingBudget = new MappingBudget(maxMappingCount);
         bufferBudgetBytes = heap.getBytes(Pool.LIVE_BUFFERS);
-        backfillBudgetBytes = heap.getBytes(Pool.BACKFILL_BUFFERS);
+        backfillLimits = BackfillLimits.createLimits(
+                heap.getBytes(Pool.BACKFILL_BUFFERS), Runtime.getRuntime().availableProcessors());
         this.path = path;
         segmentCopier = new MemorySegmentCopier(this, path.resolve("segment-copy"));
         this.metrics = metrics;
@@ -241,10 +239,20 @@ public final class LuceneNodeStorage implements NodeStorage {
         backfillCount.addAndGet(change);
     }
 
-    /** Returns the size at which a backfill flushes. It needs about 650 bytes for a document of 1 KB. */
-    long getBackfillBufferBytes() {
-        long share = backfillBudgetBytes / BUFFERS_PER_BACKFILL / Math.max(2, backfillCount.get());
-        return Math.clamp(share, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+    int getBackfillCount() {
+        return backfillCount.get();
+    }
+
+    BackfillLimits getBackfillLimits() {
+        return backfillLimits;
+    }
+
+    void setBackfillLimits(BackfillLimits backfillLimits) {
+        this.backfillLimits = backfillLimits;
+    }
+
+    static long clampBufferBytes(long byteCount) {
+        return Math.clamp(byteCount, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     }
 
     synchronized void registerWriter(LuceneWriter writer) {
@@ -259,7 +267,7 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     private void distributeBufferBudget() {
         for (LuceneWriter writer : writers) {
-            writer.setBufferBytes(Math.clamp(bufferBudgetBytes / writers.size(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+            writer.setBufferBytes(clampBufferBytes(bufferBudgetBytes / writers.size()));
         }
     }
 }

@@ -100,6 +100,9 @@ final class LuceneWriter implements ShardWriter {
     private @Nullable LuceneSnapshot latestSnapshot;
     private Layout layout;
 
+    /** Set from a backfill's first put of an absent id until the next snapshot, if the node has cores for it. */
+    private volatile @Nullable ParallelLoad load;
+
     /** Set from the first record of a backfill until its result has been committed. Flushes and merges read it. */
     private volatile boolean backfilling;
 
@@ -141,7 +144,15 @@ final class LuceneWriter implements ShardWriter {
     }
 
     @Override
-    public synchronized void applyRecord(DocumentRecord record, Mode mode) throws IOException {
+    public void applyRecord(DocumentRecord record, Mode mode) throws IOException {
+        ParallelLoad runningLoad = load;
+        if (runningLoad != null && mode == Mode.BACKFILL_ABSENT) {
+            runningLoad.awaitCapacity();
+        }
+        dispatchRecord(record, mode);
+    }
+
+    private synchronized void dispatchRecord(DocumentRecord record, Mode mode) throws IOException {
         BufferedIndex index = getIndex();
         Layout newestLayout = layoutSupplier.get();
         if (!Objects.equals(newestLayout, layout)) {
@@ -149,12 +160,37 @@ final class LuceneWriter implements ShardWriter {
         }
         layout = newestLayout;
         if (mode == Mode.LIVE) {
+            finishLoad();
             index.applyRecord(record, mode, limitsSteps, computeMaxBufferBytes());
             return;
         }
         setBackfilling(true);
         index.makeFlushOnly();
-        index.applyRecord(record, mode, limitsSteps, node.getBackfillBufferBytes());
+        BackfillLimits limits = node.getBackfillLimits();
+        int backfillCount = node.getBackfillCount();
+        int threadCount = limits.computeThreadCount(backfillCount);
+        if (load == null && mode == Mode.BACKFILL_ABSENT && threadCount > 1) {
+            load = new ParallelLoad(
+                    index, diskSegments, new SegmentLoader(writer, diskSegments, services, threadCount), threadCount);
+        }
+        ParallelLoad runningLoad = load;
+        if (runningLoad == null) {
+            index.applyRecord(record, mode, limitsSteps, limits.computeBufferBytes(backfillCount));
+            return;
+        }
+        runningLoad.applyRecord(record, mode, limitsSteps, limits.computeHeapBytes(backfillCount));
+        if (runningLoad.isFull()) {
+            finishLoad();
+        }
+    }
+
+    /** A load that fails stays in place, so every later call fails too. */
+    private void finishLoad() throws IOException {
+        ParallelLoad runningLoad = load;
+        if (runningLoad != null) {
+            runningLoad.finishLoad();
+            load = null;
+        }
     }
 
     @Override
@@ -332,6 +368,7 @@ final class LuceneWriter implements ShardWriter {
 
     private LuceneSnapshot createSnapshot(@Nullable LuceneSnapshot previous) throws IOException {
         BufferedIndex index = getIndex();
+        finishLoad();
         index.makeSearchable();
         index.maybeFlush(computeMaxBufferBytes(), () -> finishedMergeCount.get() > openedMergeCount);
         if (!index.isFlushing()) {
@@ -368,6 +405,11 @@ final class LuceneWriter implements ShardWriter {
         BufferedIndex index = buffered;
         latestSnapshot = null;
         buffered = null;
+        ParallelLoad runningLoad = load;
+        if (runningLoad != null) {
+            load = null;
+            runningLoad.cancelLoad();
+        }
         setBackfilling(false);
         IOUtils.close(snapshot == null ? null : snapshot::close, index == null ? null : index::close);
     }

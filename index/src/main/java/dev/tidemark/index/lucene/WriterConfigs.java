@@ -79,6 +79,7 @@ final class WriterConfigs {
         public void merge(MergeSource source, MergeTrigger trigger) throws IOException {
             if (trigger == MergeTrigger.ADD_INDEXES) {
                 source.merge(source.getNextMerge());
+                Flush.lockAddition();
             } else {
                 super.merge(source, trigger);
             }
