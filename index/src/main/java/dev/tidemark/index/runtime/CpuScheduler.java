@@ -46,6 +46,9 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
 
     private static final double BACKGROUND_SHARE = 1.0 / 8;
 
+    /** The share of throttled work until the {@link StarvationTimer} expires. Its tasks must not time out, or hold locks for long. */
+    private static final double THROTTLED_SHARE = 1.0 / 32;
+
     /** The share of background work while it falls behind the live stream. A generation that stays behind never serves. */
     private static final double LAGGING_BACKGROUND_SHARE = 1.0 / 2;
 
@@ -66,6 +69,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     /** Reading a thread's CPU time is a system call, which at every quantum took 0.8% of a busy node's CPU. */
     private static final int QUANTA_PER_CPU_SAMPLE = 16;
 
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(30);
     private static final Logger LOG = LoggerFactory.getLogger(CpuScheduler.class);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -92,7 +96,14 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
 
     private volatile Set<ShardId> backgroundShards = Set.of();
 
+    private final StarvationTimer starvationTimer = new StarvationTimer();
+
+    /** Whether searches were delayed for over a tenth of the last {@link #SAMPLE_INTERVAL}. */
+    private volatile boolean saturated;
+
     // Confined to the loop.
+    private double sampledCpuSeconds;
+    private double sampledDelayedSeconds;
     private double loggedCpuSeconds;
     private double loggedSuspendedSeconds;
 
@@ -127,6 +138,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         FunctionCounter.builder("tidemark.index.background.suspended", readQueue, ReadQueue::getDelayedSeconds)
                 .baseUnit("seconds")
                 .register(metrics);
+        loop.schedulePeriodically(SAMPLE_INTERVAL, this::sampleShares);
         loop.schedulePeriodically(LOG_INTERVAL, this::logBackgroundShare);
     }
 
@@ -240,9 +252,25 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         return task;
     }
 
+    private double getCpuSeconds(WorkClass workClass) {
+        return Objects.requireNonNull(cpuCounters.get(workClass)).count();
+    }
+
+    private void sampleShares() {
+        double seconds = SAMPLE_INTERVAL.toSeconds();
+        double cpuSeconds = getCpuSeconds(WorkClass.BACKGROUND) + getCpuSeconds(WorkClass.MAINTENANCE);
+        double delayedSeconds = readQueue.getDelayedSeconds();
+        saturated = delayedSeconds - sampledDelayedSeconds > seconds / 10;
+        starvationTimer.recordInterval(
+                seconds,
+                delayedSeconds - sampledDelayedSeconds,
+                (cpuSeconds - sampledCpuSeconds) / (seconds * coreCount * BACKGROUND_SHARE));
+        sampledCpuSeconds = cpuSeconds;
+        sampledDelayedSeconds = delayedSeconds;
+    }
+
     private void logBackgroundShare() {
-        double cpuSeconds =
-                Objects.requireNonNull(cpuCounters.get(WorkClass.BACKGROUND)).count();
+        double cpuSeconds = getCpuSeconds(WorkClass.BACKGROUND);
         double suspendedSeconds = readQueue.getDelayedSeconds();
         if (!backgroundShards.isEmpty()) {
             LOG.info(
@@ -326,14 +354,16 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         }
 
         /**
-         * Sleeps if tasks of a higher priority need every core of this node, as delayed searches do against background work.
-         * Otherwise it yields to whatever the kernel has queued on this core. Returns the quantum that keeps the task's class at its minimum share.
+         * Sleeps if tasks of a higher priority need every core of this node, as delayed searches do against background work
+         * and large merges. Otherwise it yields to whatever the kernel has queued on this core. Returns the quantum that
+         * keeps the task's class at its minimum share.
          */
         private long awaitQuantum() {
             long startNanos = System.nanoTime();
             boolean background = workClass == WorkClass.BACKGROUND;
             boolean lagging = false;
             boolean hasLiveStep = false;
+            boolean hasRebuildTask = false;
             int precedingCount = 0;
             int sameClassCount = 0;
             boolean preceding = true;
@@ -345,20 +375,26 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 boolean competing = order == 0 && (runnable || task.waiting);
                 sameClassCount += competing ? 1 : 0;
                 hasLiveStep |= competing && task.kind == TaskKind.LIVE_STEP;
+                hasRebuildTask |= task.workClass == WorkClass.BACKGROUND && (runnable || task.waiting);
                 // A step that waits for a flush or for the writer's lock counts too, so the whole class gets the share.
                 lagging |= background
                         && order == 0
                         && task.kind == TaskKind.LIVE_STEP
                         && startNanos - task.createdNanos > LAGGING_STEP_NANOS;
             }
-            if (kind == TaskKind.LARGE_MERGE && hasLiveStep) {
-                // A busy node has too little CPU for both, and the cutover needs only the live stream.
+            boolean starved = starvationTimer.hasExpired();
+            if (kind == TaskKind.LARGE_MERGE && saturated && (background ? hasLiveStep : hasRebuildTask && !starved)) {
+                // The node has too little CPU for both, and the cutover does not need the merge.
                 LockSupport.parkNanos(MAX_QUANTUM_NANOS);
                 return QUANTUM_NANOS;
             }
+            boolean delaysSearches = (background || kind == TaskKind.LARGE_MERGE) && readQueue.isDelayed();
+            boolean throttled = delaysSearches && !starved;
+            lagging &= !throttled;
             double share = lagging ? LAGGING_BACKGROUND_SHARE : background ? BACKGROUND_SHARE : MAINTENANCE_SHARE;
+            share = throttled ? THROTTLED_SHARE : share;
             double waitRatio = Math.max(lagging ? MIN_LAGGING_WAIT_RATIO : 1, sameClassCount / (coreCount * share) - 1);
-            if (precedingCount >= coreCount || (background && readQueue.isDelayed())) {
+            if (precedingCount >= coreCount || delaysSearches) {
                 waiting = true;
                 LockSupport.parkNanos((long) (waitRatio * QUANTUM_NANOS));
                 waiting = false;

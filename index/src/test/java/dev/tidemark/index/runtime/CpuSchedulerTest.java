@@ -59,7 +59,7 @@ class CpuSchedulerTest {
         BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
         delaySearches();
         waitUntil(building::isSleeping);
-        assertThat(measureBackgroundShare()).isLessThan(0.25);
+        assertThat(measureBackgroundShare()).isLessThan(0.0625);
 
         scheduler.setBackgroundShards(Set.of());
         assertStopsSleeping(building);
@@ -80,7 +80,7 @@ class CpuSchedulerTest {
         BusyTask scan = startBusyTask(scheduler.getScanExecutor());
         delaySearches();
         waitUntil(scan::isSleeping);
-        assertThat(measureBackgroundShare()).isLessThan(0.25);
+        assertThat(measureBackgroundShare()).isLessThan(0.0625);
 
         readsReleased.complete(true);
         waitUntil(() -> !scheduler.getReadQueue().isDelayed());
@@ -103,25 +103,36 @@ class CpuSchedulerTest {
     }
 
     @Test
-    void largeMergeOfARebuildSleepsBesideItsLiveStreamAlthoughCoresAreIdle() {
+    void largeMergeOfARebuildUsesAnIdleCoreBesideItsLiveStream() {
         try (CpuScheduler wideScheduler =
                 new CpuScheduler(loop, 8, new ReadQueue.Limits(1, 100), new SimpleMeterRegistry())) {
             wideScheduler.setBackgroundShards(Set.of(BUILDING));
-            BusyTask merge = startBusyTask(task -> Thread.ofPlatform().daemon().start(() -> {
-                try {
-                    wideScheduler.runLargeMerge(BUILDING, task::run);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            }));
-            while (merge.iterationCount().get() < 100_000) {
-                assertThat(merge.isSleeping()).isFalse();
-            }
             startBusyTask(wideScheduler.getExecutors(BUILDING).live());
-            waitUntil(merge::isSleeping);
-            merge.pollProgress();
-            waitUntil(merge::pollProgress);
+            assertStopsSleeping(startLargeMerge(wideScheduler, BUILDING));
         }
+    }
+
+    @Test
+    void delayedSearchesThrottleALargeMergeOfAServingGeneration() {
+        BusyTask merge = startLargeMerge(scheduler, SERVING);
+        delaySearches();
+        waitUntil(merge::isSleeping);
+        merge.pollProgress();
+        waitUntil(merge::pollProgress);
+
+        readsReleased.complete(true);
+        waitUntil(() -> !scheduler.getReadQueue().isDelayed());
+        assertStopsSleeping(merge);
+    }
+
+    private BusyTask startLargeMerge(CpuScheduler runner, ShardId shard) {
+        return startBusyTask(task -> Thread.ofPlatform().daemon().start(() -> {
+            try {
+                runner.runLargeMerge(shard, task::run);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
     }
 
     private void delaySearches() {
@@ -130,11 +141,11 @@ class CpuSchedulerTest {
         waitUntil(scheduler.getReadQueue()::isDelayed);
     }
 
-    /** Returns the share of a core with which background work gets its next 0.1 s of CPU. */
+    /** Returns the share of a core with which background work gets its next 0.03 s of CPU. */
     private double measureBackgroundShare() {
         long startNanos = System.nanoTime();
         double startSeconds = getCpuSeconds("background");
-        waitUntil(() -> getCpuSeconds("background") > startSeconds + 0.1);
+        waitUntil(() -> getCpuSeconds("background") > startSeconds + 0.03);
         return (getCpuSeconds("background") - startSeconds) * 1e9 / (double) (System.nanoTime() - startNanos);
     }
 
