@@ -46,8 +46,8 @@ public final class CommitCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CommitCopy.class);
     private static final int CHUNKS_IN_FLIGHT = 16;
 
-    /** For a prefetch, and for a generation that does not serve: at most 105 MB/s, because searches share the link. */
-    private static final int PACED_CHUNKS_IN_FLIGHT = 4;
+    /** For a prefetch, and for a generation that does not serve: at most 315 MB/s, because searches share the link. */
+    private static final int PACED_CHUNKS_IN_FLIGHT = 12;
 
     private static final Duration PACED_CHUNK_INTERVAL = Duration.ofMillis(10);
 

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitManager {
     private static final Duration LEASE_DURATION = Duration.ofSeconds(30);
-    private static final int MAX_PROGRESS_INTERVAL_COUNT = 12;
+    private static final int MAX_PROGRESS_INTERVAL_COUNT = 6;
     private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
     private static final Comparator<Commit> AGE_ORDER = Comparator.comparingLong(Commit::getSeqNo)
             .thenComparing(commit -> commit.state().isExact())
