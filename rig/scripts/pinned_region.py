@@ -42,7 +42,7 @@ def parse_options() -> argparse.Namespace:
     add("--index-nodes", type=int, default=2, help="for 'load': index nodes")
     add("--gateways", type=int, default=2, help="for 'load': gateways")
     add("--copies", type=int, default=2, help="for 'load': copies of each shard")
-    add("--shards", type=int, default=2, help="for 'load': shards; a rebuild doubles them")
+    add("--shards", type=int, default=2, help="for 'load': shards")
     add("--listings", type=int, default=1_500_000, help="for 'load': listings")
     add("--first-port", type=int, default=9500, help="for 'load': the first of 3 loopback ports per node")
     add("--cores-per-node", type=int, default=3, help="cores of each index node")
@@ -54,6 +54,7 @@ def parse_options() -> argparse.Namespace:
     add("--warm-up", type=int, default=60, help="seconds of unmeasured load")
     add("--event-at", type=int, default=20, help="measured seconds before the event")
     add("--duration", type=int, default=100, help="measured seconds")
+    add("--rebuild-shards", type=int, help="shards after a rebuild, instead of twice as many")
     add("--pause", type=int, default=7, help="seconds for which a node is paused")
     add("--bench-options", default="", help="further flags of 'tidemark bench'")
     options = parser.parse_args()
@@ -244,7 +245,8 @@ def print_report(options: argparse.Namespace, samples: dict[float, dict[str, flo
         values = [float(row[column] or 0) for row in rows]
         maxima = [max(values[start : start + 5]) for start in range(0, len(values), 5)]
         print(f"{column}, highest second of every 5:", *(f"{value:.0f}" for value in maxima))
-    pattern = r" +count|lag |search (  |before|during)|generator delay search|failed|rebuild:|CPU|VIOLATION|violations"
+    pattern = r" +count|(delete )?lag |stage |search (  |before|during)|batch |generator delay search|failed|rebuild:"
+    pattern += "|CPU|VIOLATION|violations"
     print(*(line[:200] for line in lines if re.match(pattern, line)), sep="\n")
     event_seconds = json.loads(lines[-1]).get("rebuild", {}).get("seconds", options.duration)
     measured = list(samples.items())[options.warm_up :]
@@ -258,7 +260,8 @@ def run_scenario(options: argparse.Namespace) -> int:
     arguments += ["--write-rate", options.write_rate, "--search-rate", options.search_rate]
     arguments += ["--warm-up", f"{options.warm_up}s", "--duration", f"{options.duration}s"]
     if options.scenario in ("rebuild", "paused-copy"):
-        arguments += ["--rebuild-at", f"{options.event_at}s", "--rebuild-shards", 2 * options.shards]
+        arguments += ["--rebuild-at", f"{options.event_at}s"]
+        arguments += ["--rebuild-shards", options.rebuild_shards or 2 * options.shards]
     # A paused copy's peer is busy, because the rebuild has run for this long.
     pause_second = options.warm_up + options.event_at + (10 if options.scenario == "paused-copy" else 0)
     signals = {pause_second: signal.SIGSTOP, pause_second + options.pause: signal.SIGCONT}
