@@ -4,8 +4,8 @@ set -u
 script=$(dirname "$(readlink -f "$0")")/../rig/scripts/pinned_region.py
 build=$2 directory=$3
 declare -A layouts=(
-  [idle]="--cores 0-16 --cores-per-node 6 --index-nodes 2 --copies 2 --listings 2000000 --first-port 9500"
-  [peak]="--cores 17-24 --cores-per-node 2 --index-nodes 1 --copies 1 --listings 700000 --first-port 9600"
+  [idle]="--cores 0-16 --cores-per-node 6 --index-nodes 2 --copies 2 --listings 1300000 --first-port 9500"
+  [peak]="--cores 17-24 --cores-per-node 2 --index-nodes 1 --copies 1 --listings 500000 --first-port 9600"
   [bulk]="--cores 25-31 --cores-per-node 2 --index-nodes 1 --copies 1 --listings 300000 --first-port 9700"
 )
 
@@ -22,21 +22,21 @@ if [[ $1 == load ]]; then
   mkdir -p "$directory"
   for layout in "${!layouts[@]}"; do run_region "$layout" load "" & done
   wait
-  run_region peak steady "" --write-rate 2500 --search-rate 8000 --warm-up 60 --duration 15 --event-at 5 |
+  run_region peak steady "" --write-rate 2500 --search-rate 8000 --warm-up 40 --duration 10 --event-at 5 |
     awk '$1 == "search" && $2 ~ /^[0-9]/ { gsub(",", "", $3); print int($3) }' >"$directory/capacity"
   [[ -s $directory/capacity ]]
   exit
 fi
 
 capacity=$(<"$directory/capacity")
-run_region idle rebuild "" --rebuild-shards 1 --write-rate 7000 --search-rate 2000 --warm-up 25 --event-at 10 --duration 130 |
+run_region idle rebuild "" --rebuild-shards 1 --write-rate 7000 --search-rate 2000 --warm-up 25 --event-at 8 --duration 85 |
   select_lines "^(rebuild:|search (before|during)|failed|violations)" 110 >"$directory/idle.txt" &
-run_region peak rebuild "" --rebuild-shards 1 --write-rate 2500 --search-rate $((capacity * 7 / 10)) --warm-up 45 --event-at 10 --duration 115 |
+run_region peak rebuild "" --rebuild-shards 1 --write-rate 2500 --search-rate $((capacity * 7 / 10)) --warm-up 40 --event-at 8 --duration 75 |
   select_lines "^(rebuild:|search (before|during)|failed|search_p99|before: .* cores|event: .* cores)" 130 >"$directory/peak.txt" &
 {
-  flags=(--warm-up 30 --duration 15 --event-at 5)
+  flags=(--warm-up 20 --duration 8 --event-at 5)
   run_region bulk steady "" --write-rate 500 --search-rate $((capacity * 3 / 10)) "${flags[@]}"
-  run_region bulk steady "--batch-writers 128 --batch-at 0s" --write-rate 500 --search-rate $((capacity * 3 / 10)) --warm-up 20 --duration 35 --event-at 5
+  run_region bulk steady "--batch-writers 128" --write-rate 500 --search-rate $((capacity * 3 / 10)) --warm-up 36 --duration 20 --event-at 5
   run_region bulk steady "--batch-writers 128 --skip-probes" --write-rate 0 --search-rate 1 "${flags[@]}" >/dev/null
   grep "^batch" "$directory/bulk/bench.log"
 } | select_lines "^(delete lag|search  |batch )" 80 >"$directory/bulk.txt" &
