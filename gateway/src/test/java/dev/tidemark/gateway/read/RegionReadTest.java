@@ -285,6 +285,10 @@ class RegionReadTest {
         startBurst(32);
         region.measureFor(Duration.ofMillis(80));
         assertThat(region.latencies).hasSize(32);
+
+        startBurst(32);
+        region.measureFor(Duration.ofMillis(30));
+        assertThat(region.latencies).as("the reads after the first hedges").hasSize(32);
     }
 
     @Test

@@ -55,6 +55,7 @@ class FlowControlTest {
     private double regionCapacity;
     private boolean connected = true;
     private boolean reporting = true;
+    private boolean homeRegionReporting;
     private boolean replicasReported = true;
     private boolean progressReported = true;
 
@@ -86,7 +87,13 @@ class FlowControlTest {
 
     @Test
     void keepsPacedIncrementsNormalThatStartUnderTheInitialLimitOfALeader() {
-        checkPacedIncrements(1, 5);
+        checkPacedIncrements(1, 4);
+    }
+
+    @Test
+    void doesNotDelayPacedIncrementsUnderANewLeaderOnceEveryRegionHasReported() {
+        homeRegionReporting = true;
+        checkPacedIncrements(1, 0);
     }
 
     /** The region can apply the index operations and 30% of the increments. */
@@ -94,27 +101,30 @@ class FlowControlTest {
     void refusesAnOverloadOfIncrementsQuicklyWithoutHarmToOtherWrites() {
         regionCapacity = 37_500;
         attributeUpdateCost = 0.25;
-        schedulePacedIncrements(5, 26);
+        schedulePacedIncrements(5, 32);
         runLoad(0, 3);
         indexLatenciesMs = new LongSummaryStatistics();
-        runLoad(0, 20);
-        assertThat(maxLagMs).isLessThan(2_500);
-        assertThat(indexLatenciesMs.getMax()).isLessThan(500);
-        maxLagMs = 0;
+        runLoad(0, 13);
+        assertThat(maxLatencyMs).as("until the flow counts as overloaded").isLessThan(3_500);
         maxLatencyMs = 0;
+        runLoad(0, 7);
+        assertThat(maxLagMs).isLessThan(2_500);
+        maxLagMs = 0;
         savedCount = 0;
-        runLoad(0, 3);
+        runLoad(0, 9);
 
         assertThat(refusedIndexCount).isZero();
-        assertThat(maxLatencyMs).isLessThan(1_000);
+        assertThat(indexLatenciesMs.getMax()).isLessThan(500);
+        assertThat(maxLatencyMs).isLessThan(400);
         assertThat(maxLagMs).isLessThan(500);
-        assertThat(savedCount / 3).isGreaterThan(45_000);
+        assertThat(savedCount / 9).isGreaterThan(50_000);
     }
 
     private void checkPacedIncrements(int leaderAgeSeconds, int queueingSeconds) {
         regionCapacity = 170_000;
         List<WritePriority> priorities = schedulePacedIncrements(leaderAgeSeconds, 7);
         runLoad(0, queueingSeconds);
+        assertThat(maxLatencyMs).as("under the initial limit").isLessThan(2_000);
         maxLatencyMs = 0;
         runLoad(0, 8 - queueingSeconds);
 
@@ -129,7 +139,7 @@ class FlowControlTest {
     private List<WritePriority> schedulePacedIncrements(int leaderAgeSeconds, int durationSeconds) {
         home = new SimulatedHome(1, Map.of());
         home.createIndex(INDEX_NAME, "");
-        // A new leader keeps its initial limit for 3 s, because region "us" never reports.
+        // A new leader keeps its initial limit for 3 s, unless region "us" reports too.
         runLoad(100, leaderAgeSeconds);
         WriteClassifier classifier = new WriteClassifier(home.simulation::getNanoTime);
         WriteSender sender = new WriteSender(home.clientContext, new HomeClient() {
@@ -724,6 +734,9 @@ class FlowControlTest {
                 RegionReport report = createReport();
                 home.simulation.schedule(oneWayNanos, () -> home.send(report));
             }
+            if (homeRegionReporting && step % 7 == 0) {
+                var _ = home.send(createHomeRegionReport());
+            }
         }
     }
 
@@ -784,6 +797,14 @@ class FlowControlTest {
         Tick point = reportsPoint ? new Tick(reportedSeqNo, 0, 0) : Tick.ZERO;
         return new RegionReport(new RegionStatus(
                 "eu", "eu-1", point, null, Map.of(), link, replicasReported ? replicas : Map.of(), List.of()));
+    }
+
+    /** Region "us" applies each batch at once. */
+    private RegionReport createHomeRegionReport() {
+        long seqNo = home.committedBatches.getLast().lastSeqNo();
+        LinkStatus link = new LinkStatus("us-1", "us", List.of(), seqNo, 0, 0, 0, false);
+        Map<String, List<ReplicaStatus>> replicas = Map.of("us-1", List.of(createReplica(seqNo)));
+        return new RegionReport(new RegionStatus("us", "us-1", Tick.ZERO, null, Map.of(), link, replicas, List.of()));
     }
 
     private ReplicaStatus createReplica(long appliedSeqNo) {
