@@ -72,13 +72,17 @@ public class VectorBenchmark {
         return new Put(seqNo, 1, Integer.toString(id), seqNo, source.getBytes(UTF_8));
     }
 
+    /** Flushed segments get no graph, so that all threads build the one graph of the merged segment. */
     static void buildLuceneIndex(int vectorCount, Path path) throws Exception {
-        try (var workers = Executors.newFixedThreadPool(4)) {
+        int threadCount = Runtime.getRuntime().availableProcessors();
+        try (var workers = Executors.newFixedThreadPool(threadCount)) {
             IndexWriterConfig config = new IndexWriterConfig()
                     .setIndexSort(new Sort(new SortField("id", SortField.Type.LONG)))
+                    .setUseCompoundFile(false)
+                    .setRAMBufferSizeMB(128)
                     .setMergePolicy(new TieredMergePolicy().setSegmentsPerTier(1000))
                     .setCodec(new Lucene104Codec() {
-                        final KnnVectorsFormat format = new Lucene99HnswVectorsFormat(16, 100, 4, workers);
+                        final KnnVectorsFormat format = new Lucene99HnswVectorsFormat(16, 100, threadCount, workers, 12_000);
 
                         @Override
                         public KnnVectorsFormat getKnnVectorsFormatForField(String field) {

@@ -30,12 +30,8 @@ public final class SearchSettings {
     /** The share of the memory outside the heap for access paths. */
     public static final Setting<Double> POSTINGS_CACHE_RATIO = Setting.ofRatio("search.postings_cache_ratio", 0.25);
 
-    /**
-     * The share of the memory outside the heap for quantized vectors and their graphs. With 0, every {@code knn} query is exact.
-     * Graphs avoid a scan of all matching vectors (journal/vector-search.md). They are off because one outlier or tight clusters
-     * can reduce their recall to almost 0 (journal/bugs, 660). Use 0.25 after comparing the hits with those of exact searches.
-     */
-    public static final Setting<Double> VECTOR_CACHE_RATIO = Setting.ofRatio("search.vector_cache_ratio", 0);
+    /** The share of the memory outside the heap for partitioned vectors. With 0, every {@code knn} query is an exact scan. */
+    public static final Setting<Double> VECTOR_CACHE_RATIO = Setting.ofRatio("search.vector_cache_ratio", 0.25);
 
     private SearchSettings() {}
 }

@@ -61,8 +61,7 @@ class VectorSearchTest {
      'price': {'type': 'long'}, 'embedding': {'type': 'knn_vector', 'dimension': %d, 'space_type': '%s'}}}}""".formatted(dimension, space),
                 IntStream.range(0, documentCount).mapToObj(this::createPut).toList(),
                 1,
-                // The smallest heap for builds holds a graph of 37,000 vectors.
-                Map.of("search.cache_ratio", "0", "search.vector_cache_ratio", "0.25"));
+                Map.of("search.cache_ratio", "0"));
     }
 
     private double computeDotProduct(List<Double> left, List<Double> right) {
@@ -138,23 +137,23 @@ class VectorSearchTest {
 
     @ParameterizedTest
     @CsvSource({"cosinesimil, 30000", "innerproduct, 64000"})
-    void keepsTheRecallWhileAndAfterGraphsAreBuilt(String space, int documentCount) throws IOException {
+    void keepsTheRecallWhileAndAfterPartitionsAreBuilt(String space, int documentCount) throws IOException {
         try (SearchFixture fixture = createFixture(space, documentCount)) {
             assertRecall(fixture, space, 2, 0.9);
             awaitBuilds(fixture);
             assertRecall(fixture, space, 10, 0.95);
             assertThat(fixture.metrics
-                            .get("tidemark.search.vectors.graph.searches")
+                            .get("tidemark.search.vectors.scanned.rows")
                             .functionCounter()
                             .count())
-                    .isGreaterThan(20);
+                    .isGreaterThan(20 * 1000);
             assertThat(fixture.verifiedShards).as("failed builds").isEmpty();
         }
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"l2", "innerproduct"})
-    void keepsTheRecallOfScansThatPruneBySigns(String space) throws IOException {
+    void keepsTheRecallInManyDimensions(String space) throws IOException {
         dimension = 200;
         try (SearchFixture fixture = createFixture(space, 6000)) {
             assertRecall(fixture, space, 1, 0.9);
@@ -164,7 +163,7 @@ class VectorSearchTest {
         }
     }
 
-    private static void awaitBuilds(SearchFixture fixture) {
+    static void awaitBuilds(SearchFixture fixture) {
         Awaitility.await()
                 .atMost(Duration.ofMinutes(2))
                 .until(() -> fixture.metrics

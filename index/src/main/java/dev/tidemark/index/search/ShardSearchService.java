@@ -69,7 +69,7 @@ public final class ShardSearchService implements AutoCloseable {
     /** A search with a larger body is parsed only by its own thread. */
     private static final int MAX_PARSED_AHEAD_BYTES = 2 << 10;
 
-    private static final long MIN_GRAPH_BUILD_BYTES = 16 << 20;
+    private static final long MIN_VECTOR_BUILD_BYTES = 16 << 20;
 
     private final RoleContext context;
     private final PinnedViews shardViews;
@@ -114,7 +114,7 @@ public final class ShardSearchService implements AutoCloseable {
         vectorIndexes = new VectorIndexes(
                 new VectorIndexes.Limits(
                         (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.VECTOR_CACHE_RATIO)),
-                        Math.max(MIN_GRAPH_BUILD_BYTES, cacheBytes / 4)),
+                        Math.max(MIN_VECTOR_BUILD_BYTES, cacheBytes / 4)),
                 (shard, build) -> scheduler.runTask(shard, WorkClass.MAINTENANCE, build),
                 this::handleBuildFailure);
         vectorIndexes.registerMeters(context.metrics());

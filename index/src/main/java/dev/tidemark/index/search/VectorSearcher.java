@@ -19,7 +19,7 @@ final class VectorSearcher extends LiveSearcher {
     private final ShardId shardId;
     private final VectorIndexes indexes;
 
-    /** Hits and aggregations have separate plans, and must see the same neighbors even if a graph is finished meanwhile. */
+    /** Hits and aggregations have separate plans, and must see the same neighbors even if a build finishes meanwhile. */
     private final Map<NeighborRequest, Query> results = new HashMap<>();
 
     VectorSearcher(ShardView view, CachedShard shard, Runnable deadlineCheck) {
@@ -32,19 +32,13 @@ final class VectorSearcher extends LiveSearcher {
     public Query findNeighbors(NeighborRequest request) throws IOException {
         Query result = results.get(request);
         if (result == null) {
-            NeighborSearch search = new NeighborSearch(
-                    request, getSegments(), new QueryPlans(_ -> new QueryPlanner(this), request.filter(), false));
+            NeighborSearch search =
+                    new NeighborSearch(request, new QueryPlans(_ -> new QueryPlanner(this), request.filter(), false));
             for (CachedSegment segment : getSegments()) {
-                VectorIndexes.VectorIndex index = indexes.findIndex(shardId, segment.getState(), request.field());
-                if (index == null) {
-                    search.scanStoredVectors(segment);
-                } else if (!index.graphs().isEmpty() && search.trySearchGraphs(segment, index)) {
-                    indexes.countGraphSearch();
-                } else {
-                    search.scanQuantizedVectors(segment, index.vectors());
-                }
+                search.addSegment(segment, indexes.findPartitions(shardId, segment.getState(), request.field()));
             }
-            result = new ScoredDocsQuery(search.rankCandidates());
+            result = new ScoredDocsQuery(search.findNeighbors());
+            indexes.addScannedRows(search.countScannedMatches());
             results.put(request, result);
         }
         return result;

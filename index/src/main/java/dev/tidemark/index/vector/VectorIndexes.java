@@ -1,6 +1,7 @@
 package dev.tidemark.index.vector;
 
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.mapping.VectorMapping;
@@ -10,9 +11,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -24,12 +24,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.apache.lucene.index.SegmentInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's quantized vectors and graphs. The first search of a disk segment's field starts their build in the background, and they are freed
+ * A node's {@link PartitionedVectors}. The first search of a disk segment's field starts their build in the background, and they are freed
  * with the segment. No write, tick, flush or merge waits for them. See journal/vector-search.md. Thread-safe.
  */
 public final class VectorIndexes implements AutoCloseable {
@@ -39,27 +38,24 @@ public final class VectorIndexes implements AutoCloseable {
 
     private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
+    /** A smaller segment is always scanned from its stored vectors. */
+    private static final int MIN_DOC_COUNT = 1024;
+
+    /** The build of a segment with this many elements, in all of its vectors, takes about a second. */
+    private static final long LARGE_ELEMENT_COUNT = 1 << 25;
+
     /**
      * The resources of all indexes.
      *
      * @param maxBytes outside the heap
-     * @param buildHeapBytes a segment whose graph needs more heap to build gets several graphs
-     * @param minDocCount a smaller segment is not quantized
-     * @param minGraphNodeCount a segment with fewer vectors gets no graph
+     * @param buildHeapBytes for each of two concurrent builds. A segment that needs more gets fewer partitions.
      */
-    public record Limits(long maxBytes, long buildHeapBytes, int minDocCount, int minGraphNodeCount) {
-        public Limits(long maxBytes, long buildHeapBytes) {
-            this(maxBytes, buildHeapBytes, 1024, 16_384);
-        }
-    }
+    public record Limits(long maxBytes, long buildHeapBytes) {}
 
     /** Runs a build on the calling thread, in a class of work that yields to searches and writes. */
     public interface BuildScheduler {
         void runBuild(ShardId shard, TaskScope.Action build) throws IOException;
     }
-
-    /** {@code graphs} is empty, or has every vector once. */
-    public record VectorIndex(QuantizedVectors vectors, List<VectorGraph> graphs) {}
 
     private record Key(SegmentInfo segment, String fieldName) {}
 
@@ -69,11 +65,11 @@ public final class VectorIndexes implements AutoCloseable {
     private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicInteger pendingBuildCount = new AtomicInteger();
-    private final LongAdder graphSearchCount = new LongAdder();
+    private final LongAdder scannedRowCount = new LongAdder();
 
-    // Quantizing takes a hundredth of the time of a graph, so it does not queue behind one.
-    private final ExecutorService quantizer = createExecutor("vector-quantizer");
-    private final ExecutorService graphBuilder = createExecutor("vector-graph-builder");
+    // A flushed segment does not queue behind the result of a large merge.
+    private final ExecutorService smallBuilds = createExecutor("vector-builder-small");
+    private final ExecutorService largeBuilds = createExecutor("vector-builder-large");
 
     public VectorIndexes(Limits limits, BuildScheduler scheduler, BiConsumer<ShardId, Throwable> onFailure) {
         this.limits = limits;
@@ -97,33 +93,34 @@ public final class VectorIndexes implements AutoCloseable {
                 .register(metrics);
         Gauge.builder("tidemark.search.vectors.pending.builds", pendingBuildCount, AtomicInteger::get)
                 .register(metrics);
-        FunctionCounter.builder("tidemark.search.vectors.graph.searches", graphSearchCount, LongAdder::doubleValue)
+        FunctionCounter.builder("tidemark.search.vectors.scanned.rows", scannedRowCount, LongAdder::doubleValue)
                 .register(metrics);
     }
 
-    public void countGraphSearch() {
-        graphSearchCount.increment();
+    public void addScannedRows(long rowCount) {
+        scannedRowCount.add(rowCount);
     }
 
-    /** Returns what has been built so far, if anything. The caller keeps the segment open while it uses the result. */
-    public @Nullable VectorIndex findIndex(ShardId shard, SegmentState state, VectorMapping field) {
+    /** Returns null until the build has finished. The caller keeps the segment open while it uses the result. */
+    public @Nullable PartitionedVectors findPartitions(ShardId shard, SegmentState state, VectorMapping field) {
         SegmentInfo segment = state.getContent().findSegmentInfo();
         if (segment == null
-                || segment.maxDoc() < limits.minDocCount()
+                || segment.maxDoc() < MIN_DOC_COUNT
                 || state.getReader().getFieldInfos().fieldInfo(field.getName()) == null) {
             return null;
         }
         Key key = new Key(segment, field.getName());
         Entry entry = entries.computeIfAbsent(key, _ -> tryCreateEntry(key, shard, state, field));
-        if (entry != null && entry.index == null && entry.started.compareAndSet(false, true)) {
-            entry.submitBuild(quantizer, () -> entry.quantizeVectors(state, field));
+        if (entry != null && entry.partitions == null && entry.started.compareAndSet(false, true)) {
+            boolean large = (long) segment.maxDoc() * field.getDimension() >= LARGE_ELEMENT_COUNT;
+            entry.submitBuild(large ? largeBuilds : smallBuilds, () -> entry.buildPartitions(state, field));
         }
-        return entry == null ? null : entry.index;
+        return entry == null ? null : entry.partitions;
     }
 
     private @Nullable Entry tryCreateEntry(Key key, ShardId shard, SegmentState state, VectorMapping field) {
         long byteCount =
-                key.segment().maxDoc() * (QuantizedVectors.computeBytesPerDocument(field) + VectorGraph.BYTES_PER_NODE);
+                PartitionedVectors.computeByteCount(field, key.segment().maxDoc());
         if (usedBytes.addAndGet(byteCount) > limits.maxBytes()) {
             usedBytes.addAndGet(-byteCount);
             return null;
@@ -140,12 +137,13 @@ public final class VectorIndexes implements AutoCloseable {
     /** Ends the builds. No search may be running. */
     @Override
     public void close() {
-        quantizer.shutdown();
-        graphBuilder.shutdown();
+        smallBuilds.shutdown();
+        largeBuilds.shutdown();
         entries.values().forEach(Entry::freeMemory);
         try {
-            // Only the quantizer keeps files open.
-            quantizer.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            // A build keeps files open.
+            smallBuilds.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            largeBuilds.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -155,13 +153,13 @@ public final class VectorIndexes implements AutoCloseable {
         private final ShardId shard;
         private final Arena arena = Arena.ofShared();
         private final AtomicBoolean started = new AtomicBoolean();
-        private volatile @Nullable VectorIndex index;
+        private volatile @Nullable PartitionedVectors partitions;
 
         Entry(ShardId shard) {
             this.shard = shard;
         }
 
-        /** Also cancels a running build, whose next access to the arena throws. */
+        /** Also cancels a running build. */
         synchronized void freeMemory() {
             if (arena.scope().isAlive()) {
                 arena.close();
@@ -185,39 +183,27 @@ public final class VectorIndexes implements AutoCloseable {
             });
         }
 
-        void quantizeVectors(SegmentState state, VectorMapping field) throws IOException {
+        void buildPartitions(SegmentState state, VectorMapping field) throws IOException {
             try (Closeable files = state.tryAcquireFiles()) {
                 if (files == null) {
                     // The update files of that tick can close before the segment does. The next search passes a newer
                     // state.
                     started.set(false);
                 } else {
-                    QuantizedVectors vectors =
-                            new QuantizedVectors(state.getContent().getReader(), field, arena);
-                    index = new VectorIndex(vectors, List.of());
-                    int maxDoc = state.getContent().getMaxDoc();
-                    if (vectors.getVectorCount() >= limits.minGraphNodeCount()) {
-                        submitBuild(graphBuilder, () -> buildGraphs(vectors, maxDoc));
+                    VectorSource source = new VectorSource(state.getContent().getReader(), field, this::yieldOrCancel);
+                    int vectorCount = source.countVectors();
+                    if (vectorCount > 0) {
+                        partitions = new PartitionedVectors(source, vectorCount, limits.buildHeapBytes(), arena);
                     }
                 }
             }
         }
 
-        private void buildGraphs(QuantizedVectors vectors, int maxDoc) throws IOException {
-            long graphCount = Math.ceilDiv(
-                    (long) vectors.getVectorCount() * VectorGraph.BUILD_BYTES_PER_NODE, limits.buildHeapBytes());
-            long nodeCount = Math.ceilDiv(vectors.getVectorCount(), graphCount);
-            List<VectorGraph> graphs = new ArrayList<>();
-            int startDocId = 0;
-            while (graphs.size() * nodeCount < vectors.getVectorCount()) {
-                int[] docIds = IntStream.range(startDocId, maxDoc)
-                        .filter(vectors::hasVector)
-                        .limit(nodeCount)
-                        .toArray();
-                graphs.add(new VectorGraph(vectors, docIds, arena));
-                startDocId = docIds[docIds.length - 1] + 1;
+        private void yieldOrCancel() {
+            CpuScheduler.yieldCpu();
+            if (!arena.scope().isAlive()) {
+                throw new CancellationException("the vector cache of " + shard + " is closed");
             }
-            index = new VectorIndex(vectors, List.copyOf(graphs));
         }
     }
 }

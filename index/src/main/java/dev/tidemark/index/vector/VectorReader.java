@@ -38,8 +38,10 @@ public final class VectorReader {
         if (readVector(docId) == null) {
             return Float.NEGATIVE_INFINITY;
         }
-        return space == VectorSpace.INNERPRODUCT
-                ? VectorUtil.dotProduct(query, vector)
-                : -VectorUtil.squareDistance(query, vector) / 2;
+        return computeSimilarity(space == VectorSpace.INNERPRODUCT, query, vector);
+    }
+
+    static float computeSimilarity(boolean innerProduct, float[] query, float[] vector) {
+        return innerProduct ? VectorUtil.dotProduct(query, vector) : -VectorUtil.squareDistance(query, vector) / 2;
     }
 }

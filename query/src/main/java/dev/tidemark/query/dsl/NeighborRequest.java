@@ -19,13 +19,13 @@ import tools.jackson.databind.JsonNode;
 /**
  * A {@code knn} query: each shard's {@code neighborCount} live documents that match {@code filter} and are nearest to {@code vector}.
  *
- * @param beamWidth the parameter {@code ef_search}: the number of candidates that a graph search keeps
+ * @param searchEffort the parameter {@code ef_search}: scales the least number of matches that a search compares
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record NeighborRequest(VectorMapping field, float[] vector, int neighborCount, int beamWidth, Query filter)
+public record NeighborRequest(VectorMapping field, float[] vector, int neighborCount, int searchEffort, Query filter)
         implements ShardDependentQuery.Expansion {
     private static final int MAX_NEIGHBOR_COUNT = 10_000;
-    private static final int DEFAULT_BEAM_WIDTH = 100;
+    private static final int DEFAULT_SEARCH_EFFORT = 100;
 
     /** {@code field} is null if it is unmapped. */
     static Query parseQuery(
@@ -40,7 +40,7 @@ public record NeighborRequest(VectorMapping field, float[] vector, int neighborC
                 Objects.requireNonNullElseGet(parameters.findNode("method_parameters"), Json.MAPPER::createObjectNode),
                 "knn.method_parameters",
                 "parsing_exception");
-        int beamWidth = method.getInt("ef_search", DEFAULT_BEAM_WIDTH, 1, MAX_NEIGHBOR_COUNT);
+        int searchEffort = method.getInt("ef_search", DEFAULT_SEARCH_EFFORT, 1, MAX_NEIGHBOR_COUNT);
         method.rejectUnreadKeys();
         parameters.rejectUnreadKeys();
         parameters.getNode("k");
@@ -55,7 +55,7 @@ public record NeighborRequest(VectorMapping field, float[] vector, int neighborC
         try (JsonParser parser = Json.MAPPER.treeAsTokens(parameters.getNode("vector"))) {
             parser.nextToken();
             return new ShardDependentQuery(new NeighborRequest(
-                    vectorField, vectorField.parseVector(parser), neighborCount, beamWidth, filter));
+                    vectorField, vectorField.parseVector(parser), neighborCount, searchEffort, filter));
         } catch (JacksonException e) {
             throw new IllegalArgumentException("an element of [vector] is not a finite float", e);
         }
