@@ -8,6 +8,7 @@ import dev.tidemark.cli.differential.DifferenceReport;
 import dev.tidemark.cli.differential.FixedComparison;
 import dev.tidemark.cli.differential.GeneratedComparison;
 import dev.tidemark.cli.differential.LifecycleComparison;
+import dev.tidemark.cli.differential.NestedComparison;
 import dev.tidemark.cli.differential.RankingComparison;
 import dev.tidemark.cli.differential.ServerPair;
 import dev.tidemark.cli.differential.ShopScenario;
@@ -51,6 +52,7 @@ class OpenSearchDifferentialIT {
     private static final int GENERATED_INDEX_COUNT = Integer.getInteger("differential.indexes", 12);
     private static final int LIFECYCLE_COUNT = Integer.getInteger("differential.lifecycles", 4);
     private static final int RANKING_COUNT = Integer.getInteger("differential.rankings", 4);
+    private static final int NESTED_COUNT = Integer.getInteger("differential.nested", 3);
     private static final long LIFECYCLE_SEED_OFFSET = 1_000_000;
     private static final int INDEX_BATCH_SIZE = 12;
     private static final int THREAD_COUNT = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 12);
@@ -136,6 +138,7 @@ class OpenSearchDifferentialIT {
             awaitSteps();
             compareLifecycles(servers, cluster);
             compareRankings(servers);
+            compareVariants(servers);
         } finally {
             threads.shutdownNow();
             report.writeFiles();
@@ -175,6 +178,15 @@ class OpenSearchDifferentialIT {
                 .mapToObj(i -> new RankingComparison(servers, SEED + i))
                 .toList();
         comparisons.forEach(RankingComparison::createIndex);
+        comparisons.forEach(comparison -> startStep(comparison::compareRounds));
+        awaitSteps();
+    }
+
+    private void compareVariants(ServerPair servers) throws Exception {
+        List<NestedComparison> comparisons = IntStream.range(0, NESTED_COUNT)
+                .mapToObj(i -> new NestedComparison(servers, SEED + i))
+                .toList();
+        comparisons.forEach(NestedComparison::createIndex);
         comparisons.forEach(comparison -> startStep(comparison::compareRounds));
         awaitSteps();
     }

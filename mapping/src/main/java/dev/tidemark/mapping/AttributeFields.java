@@ -39,6 +39,9 @@ public final class AttributeFields {
 
     /** Returns whether every scalar but null is valid at {@code fieldName}, and yields the same Lucene fields. */
     public boolean isUnindexed(String fieldName) {
+        if (schema.findEnclosingNested(fieldName) != null) {
+            return false;
+        }
         Dynamic dynamic = schema.findDynamic(fieldName);
         return dynamic == Dynamic.FALSE
                 || dynamic == Dynamic.UNSPECIFIED

@@ -68,20 +68,33 @@ public record DefinitionUpdate(JsonNode analysisChanges, JsonNode mappingAdditio
         // Every generation is checked, so one of them is known to fit the documents.
         boolean forbidden =
                 schema.findDynamic(path) == Dynamic.STRICT && !StrictWaiver.mayViolateStrict(index, generation);
-        if (!schema.readsPath(path) || (!forbidden && index.writtenPaths().overlapsPath(path))) {
+        if (!schema.readsPath(path)
+                || schema.findEnclosingNested(path) != null
+                || (!forbidden && index.writtenPaths().overlapsPath(path))) {
             throw createRebuildError("a stored document may contain [" + path + "]");
         }
     }
 
     private static void checkIndexing(Schema previous, Schema next) {
-        for (FieldMapping field : previous.getFields()) {
-            FieldMapping nextField = (FieldMapping) Objects.requireNonNull(next.findMapping(field.getName()));
+        for (NestedMapping nested : previous.getNestedMappings()) {
+            // A field there becomes supported, for example, once its analyzer is defined.
+            if (!listFieldNames(nested)
+                    .equals(listFieldNames(Objects.requireNonNull(next.findEnclosingNested(nested.getPath()))))) {
+                throw createRebuildError("the indexed fields of the [nested] object [" + nested.getPath() + "] change");
+            }
+        }
+        for (FieldMapping field : previous.getAllFields()) {
+            FieldMapping nextField = Objects.requireNonNull(next.findField(field.getName()));
             if (!nextField.listAnalysisDefinitions().equals(field.listAnalysisDefinitions())) {
                 throw createRebuildError(
                         "field [" + field.getName()
                                 + "] is indexed with an analysis component that changes, instead of using it only in its [search_analyzer]");
             }
         }
+    }
+
+    private static List<String> listFieldNames(NestedMapping nested) {
+        return nested.getFields().stream().map(FieldMapping::getName).toList();
     }
 
     private static ApiException createRebuildError(String cause) {

@@ -47,13 +47,13 @@ public final class DocumentLimits {
         maxStepsPerByte = computeMaxCost(FieldMapping::getMaxStepsPerByte)
                 + (templates == null ? 0 : templates.countSteps(DefinitionLimits.MAX_PATH_LENGTH) / 2.0);
         maxIndexingWeight = computeMaxCost(DocumentLimits::getIndexingWeight);
-        hasExpensiveAnalyzer = schema.getFields().stream().anyMatch(DocumentLimits::isAnalyzerExpensive);
+        hasExpensiveAnalyzer = schema.getAllFields().stream().anyMatch(DocumentLimits::isAnalyzerExpensive);
     }
 
     /** Returns the highest sum of {@code cost} over the fields that receive one value. */
     private double computeMaxCost(ToDoubleFunction<FieldMapping> cost) {
         List<List<FieldMapping>> groups = new ArrayList<>(schema.listTemplateTargets());
-        schema.getFields()
+        schema.getAllFields()
                 .forEach(field -> groups.add(Stream.concat(Stream.of(field), field.copyTargets.stream())
                         .toList()));
         return groups.stream()
@@ -113,7 +113,7 @@ public final class DocumentLimits {
         }
         TokenCounter counter = new TokenCounter(id, schema.getAnalyzer(), Integer.MAX_VALUE);
         callUnlimited(() -> countFields(id, source, field -> {
-            if (isAnalyzerExpensive(schema.findMapping(field.name()))) {
+            if (isAnalyzerExpensive(schema.findField(field.name()))) {
                 counter.accept(field);
             }
         }));
@@ -135,7 +135,7 @@ public final class DocumentLimits {
             OversizedFieldCounter counter = new OversizedFieldCounter(() -> new TokenCounter(
                     id,
                     schema.getAnalyzer(),
-                    VERSION_1_MAX_TOKEN_COUNT / schema.getFields().size()));
+                    VERSION_1_MAX_TOKEN_COUNT / schema.getAllFields().size()));
             countFields(id, source, counter);
             return counter.getOversizedNames();
         }
@@ -181,7 +181,7 @@ public final class DocumentLimits {
         }
         DoubleAdder textBytes = new DoubleAdder();
         callUnlimited(() -> countFields(id, source, field -> {
-            if (schema.findMapping(field.name()) instanceof TextMapping text) {
+            if (schema.findField(field.name()) instanceof TextMapping text) {
                 textBytes.add(text.getIndexingWeight() * field.stringValue().length());
             }
         }));

@@ -24,11 +24,13 @@ public final class HiddenFields {
             return served.computeDefinitionDigest().equals(other.computeDefinitionDigest()) ? List.of() : List.of("*");
         }
         Set<String> changedNames = MappingChanges.findChanges(served, other).keySet();
-        Predicate<FieldMapping> isChanged = field -> served.indexingVersion() != other.indexingVersion()
+        // Indexing version 4 differs from 3 only by the fields that it adds.
+        boolean changesRules = Math.min(served.indexingVersion(), 3) != Math.min(other.indexingVersion(), 3);
+        Predicate<FieldMapping> isChanged = field -> changesRules
                 || changedNames.contains(field.getName())
-                || !(servedSchema.findMapping(field.getName()) instanceof FieldMapping servedField
+                || !(servedSchema.findField(field.getName()) instanceof FieldMapping servedField
                         && servedField.listAnalysisDefinitions().equals(field.listAnalysisDefinitions()));
-        return schema.getFields().stream()
+        return schema.getAllFields().stream()
                 .filter(field -> schema.readsPath(field.getName()))
                 .filter(field -> !servedSchema.readsPath(field.getName())
                         || isChanged.test(field)

@@ -108,7 +108,7 @@ public final class KeywordMapping extends FieldMapping {
     }
 
     /** A single term that is indexed without a token stream. */
-    private static final class TermField extends Field {
+    static final class TermField extends Field {
         TermField(String name, BytesRef term, FieldType fieldType) {
             super(name, term, fieldType);
         }

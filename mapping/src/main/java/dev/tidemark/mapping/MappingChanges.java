@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,7 +27,7 @@ public final class MappingChanges {
         Map<String, String> changes = findBreakingChanges(Schema.of(previous), Schema.of(next));
         JsonNode previousMappings = Json.MAPPER.readTree(previous.mappingsJson());
         JsonNode nextMappings = Json.MAPPER.readTree(next.mappingsJson());
-        for (FieldMapping field : Schema.of(next).getFields()) {
+        for (FieldMapping field : Schema.of(next).getAllFields()) {
             JsonNode before = findParameters(previousMappings, field.getName());
             JsonNode after = findParameters(nextMappings, field.getName());
             if (!after.equals(before)) {
@@ -134,13 +135,15 @@ public final class MappingChanges {
     /** Returns, by field name, how {@code next} drops or retypes the values that {@code previous} indexes, or exposes those that it hides. */
     public static Map<String, String> findBreakingChanges(Schema previous, Schema next) {
         Map<String, String> changes = new TreeMap<>();
-        for (FieldMapping field : previous.getFields()) {
+        for (FieldMapping field : previous.getAllFields()) {
             String name = field.getName();
-            if (!(next.findMapping(name) instanceof FieldMapping nextField)) {
+            if (!(next.findField(name) instanceof FieldMapping nextField)) {
                 changes.put(name, "is dropped");
                 continue;
             }
-            if (!nextField.getTypeName().equals(field.getTypeName())) {
+            if (!findNestedPath(previous, name).equals(findNestedPath(next, name))) {
+                changes.put(name, "moves into or out of a [nested] object");
+            } else if (!nextField.getTypeName().equals(field.getTypeName())) {
                 changes.put(name, "changes from " + field.getTypeName() + " to " + nextField.getTypeName());
             } else if (isSearchable(previous, field)
                     && (!isSearchable(next, nextField) || (field.isIndexed() && !nextField.isIndexed()))) {
@@ -168,6 +171,10 @@ public final class MappingChanges {
             changes.put(StoredDocuments.SOURCE_FIELD, "exposes the hidden fields " + exposedPatterns);
         }
         return changes;
+    }
+
+    private static Optional<String> findNestedPath(Schema schema, String fieldName) {
+        return Optional.ofNullable(schema.findEnclosingNested(fieldName)).map(NestedMapping::getPath);
     }
 
     /** Returns the patterns of fields that the {@code _source} filter of {@code previous} hides, and that of {@code next} may not. */

@@ -30,6 +30,7 @@ final class MappingParser {
     private final Map<String, Mapping> mappingsByPath = new TreeMap<>();
     private final Map<FieldMapping, List<String>> copyTargetNames = new LinkedHashMap<>();
     private final List<String> rootIncludingNames = new ArrayList<>();
+    private final NestedParser nestedParser = new NestedParser(this::parseLeaf);
 
     MappingParser(Analyzers analyzers, int indexingVersion) {
         this.indexingVersion = indexingVersion;
@@ -154,7 +155,7 @@ final class MappingParser {
             String name = path.isEmpty() ? property.getKey() : path + "." + property.getKey();
             properties.put(property.getKey(), parseMapping(name, property.getValue(), dynamic));
         }
-        return new ObjectMapping(path, dynamic, reader.getBoolean("enabled", true), properties, null);
+        return new ObjectMapping(path, dynamic, reader.getBoolean("enabled", true), properties);
     }
 
     private Mapping parseMapping(String name, JsonNode definition, Dynamic dynamic) {
@@ -167,20 +168,15 @@ final class MappingParser {
             case "object" -> parseObject(name, reader, dynamic);
             case "nested" -> {
                 if (definition.findValue("copy_to") != null) {
-                    throw reader.createError("is [nested], so it is not indexed and does not support [copy_to]");
+                    throw reader.createError("is [nested], so its fields do not support [copy_to]");
                 }
                 if (definition.findValues("include_in_root").stream().anyMatch(value -> value.asBoolean(false))) {
                     rootIncludingNames.add(name);
                 }
                 List.of("properties", "dynamic").forEach(reader::findNode);
-                yield new ObjectMapping(
-                        name,
-                        Dynamic.NESTED,
-                        false,
-                        Map.of(),
-                        indexingVersion >= 3 ? parseStructure(name, definition, dynamic == Dynamic.STRICT) : null);
+                yield parseNested(name, definition, dynamic);
             }
-            default -> parseField(name, type, reader);
+            default -> parseField(name, reader);
         };
         reader.rejectUnreadKeys();
         mappingsByPath.put(name, mapping);
@@ -190,22 +186,18 @@ final class MappingParser {
         return mapping;
     }
 
-    /** Returns a mapping of the objects in {@code definition} that indexes nothing. A leaf field is a disabled object, which takes any value. */
-    private static ObjectMapping parseStructure(String name, JsonNode definition, boolean inheritsStrict) {
-        JsonObjectReader reader = new JsonObjectReader(definition, name, ERROR_TYPE);
-        boolean strict =
-                reader.getString("dynamic", inheritsStrict ? "strict" : "false").equals("strict");
-        boolean enabled = List.of("object", "nested").contains(reader.getString("type", "object"))
-                && reader.getBoolean("enabled", true);
-        Map<String, Mapping> properties = new HashMap<>();
-        reader.listProperties("properties")
-                .forEach(property -> properties.put(
-                        property.getKey(), parseStructure(property.getKey(), property.getValue(), strict)));
-        return new ObjectMapping(
-                name, strict ? Dynamic.NESTED_STRICT : Dynamic.NESTED, enabled, Map.copyOf(properties), null);
+    private ObjectMapping parseNested(String name, JsonNode definition, Dynamic dynamic) {
+        if (indexingVersion >= NestedMapping.MIN_INDEXING_VERSION) {
+            return ObjectMapping.createNested(name, null, nestedParser.parseNested(name, definition, dynamic));
+        }
+        return ObjectMapping.createNested(
+                name,
+                indexingVersion >= 3 ? NestedParser.parseStructure(name, definition, dynamic == Dynamic.STRICT) : null,
+                null);
     }
 
-    private FieldMapping parseField(String name, String type, JsonObjectReader reader) {
+    private FieldMapping parseLeaf(String name, JsonObjectReader reader) {
+        String type = reader.getString("type");
         FieldMapping field;
         try {
             field = switch (type) {
@@ -229,7 +221,11 @@ final class MappingParser {
         reader.getChoice("similarity", "bm25");
         // Term vectors serve only highlighting, which analyzes the source instead.
         reader.findString("term_vector");
+        return field;
+    }
 
+    private FieldMapping parseField(String name, JsonObjectReader reader) {
+        FieldMapping field = parseLeaf(name, reader);
         if (field instanceof GeoPointMapping || field instanceof VectorMapping) {
             return field;
         }

@@ -2,15 +2,16 @@ package dev.tidemark.mapping;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
-import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.mapping.ObjectMapping.Dynamic;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,6 @@ import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A compiled {@link Layout}. Immutable and thread-safe. Invalid input causes an {@link ApiException} of status 400. */
@@ -46,6 +46,14 @@ public final class Schema {
     private final List<String> rootIncludingNames;
     private final Map<String, Mapping> mappingsByPath;
     private final List<FieldMapping> fields;
+    private final List<NestedMapping> nestedMappings;
+
+    /** Includes the fields of {@link #nestedMappings}. */
+    private final Map<String, FieldMapping> allFieldsByName;
+
+    /** The {@code nested} field in which a search resolves its fields, instead of the root. */
+    private final @Nullable NestedMapping scope;
+
     private final List<SortKey> sortKeys;
     private final AttributeFields attributeFields;
     private final boolean compressesSources;
@@ -79,22 +87,32 @@ public final class Schema {
                 objects.add(object);
             }
         }
+        scope = null;
+        nestedMappings = objects.stream()
+                .flatMap(object -> Stream.ofNullable(object.nested()))
+                .toList();
+        allFieldsByName = new LinkedHashMap<>();
+        Stream.concat(fields.stream(), nestedMappings.stream().flatMap(nested -> nested.getFields().stream()))
+                .forEach(field -> allFieldsByName.put(field.getName(), field));
         compressesSources = settings.path("codec").asString("").matches("(?i)best_compression|zlib|zstd|zstd_no_dict");
-        sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
+        sortKeys = settings.has("sort") ? SortKey.parseKeys(settings.get("sort"), mappingsByPath) : List.of();
         limits = new DocumentLimits(this, root, indexingVersion);
         attributeFields = new AttributeFields(this);
     }
 
-    private Schema(Schema original, Consumer<String> nameCheck) {
+    private Schema(Schema original, Consumer<String> nameCheck, @Nullable NestedMapping scope) {
         this.nameCheck = nameCheck;
+        this.scope = scope;
+        nestedMappings = original.nestedMappings;
+        allFieldsByName = original.allFieldsByName;
         indexingVersion = original.indexingVersion;
         definitionDigest = original.definitionDigest;
         analyzers = original.analyzers;
         root = original.root;
         objects = original.objects;
         rootIncludingNames = original.rootIncludingNames;
-        mappingsByPath = original.mappingsByPath;
-        fields = original.fields;
+        mappingsByPath = scope == null ? original.mappingsByPath : scope.getMappingsByPath();
+        fields = scope == null ? original.fields : scope.getFields();
         sortKeys = original.sortKeys;
         attributeFields = original.attributeFields;
         compressesSources = original.compressesSources;
@@ -104,7 +122,16 @@ public final class Schema {
 
     /** Returns a view of this schema that passes each field name and pattern of a search to {@code newNameCheck}, which may throw. */
     public Schema withNameCheck(Consumer<String> newNameCheck) {
-        return new Schema(this, newNameCheck);
+        return new Schema(this, newNameCheck, scope);
+    }
+
+    /** Returns the view of this schema for the {@code query} of a {@code nested} query. */
+    public Schema withScope(NestedMapping nested) {
+        return new Schema(this, nameCheck, nested);
+    }
+
+    public @Nullable NestedMapping findScope() {
+        return scope;
     }
 
     /** Returns the {@code copy_to} targets of each dynamic template that has any. */
@@ -277,9 +304,57 @@ public final class Schema {
         return compressesSources;
     }
 
-    /** Returns all fields and multi-fields, in name order. */
+    /** Returns the fields and multi-fields outside {@code nested} objects, or those of the scope, in name order. */
     public List<FieldMapping> getFields() {
         return Collections.unmodifiableList(fields);
+    }
+
+    /** Includes the fields in {@code nested} objects. */
+    Collection<FieldMapping> getAllFields() {
+        return allFieldsByName.values();
+    }
+
+    /** Unlike {@link #findMapping}, also finds a field in a {@code nested} object. */
+    public @Nullable FieldMapping findField(String name) {
+        return allFieldsByName.get(name);
+    }
+
+    List<NestedMapping> getNestedMappings() {
+        return nestedMappings;
+    }
+
+    /** Returns the indexed {@code nested} field at or above {@code path}. */
+    @Nullable
+    NestedMapping findEnclosingNested(String path) {
+        return nestedMappings.isEmpty()
+                ? null
+                : root.object().findEnclosingObject(path).nested();
+    }
+
+    /** Resolves the {@code path} of a {@code nested} query. Returns null if no document has objects there, as far as a search can tell. */
+    public @Nullable NestedMapping resolveNested(String path) {
+        checkNameLength(path);
+        nameCheck.accept(path);
+        if (mappingsByPath.get(path) instanceof ObjectMapping object && object.dynamic() == Dynamic.NESTED) {
+            if (object.nested() == null) {
+                throw createQueryError(
+                        "the [nested] object [" + path + "] is not indexed, because an earlier release began"
+                                + " this generation; once every node is upgraded, rebuild it: POST /{index}/_rebuild");
+            }
+            return object.nested();
+        }
+        NestedMapping enclosing = findEnclosingNested(path);
+        if (enclosing != null) {
+            enclosing.checkIndexed(path);
+        }
+        if (mappingsByPath.get(path) instanceof ObjectMapping) {
+            throw createQueryError("[nested] object under path [" + path + "] is not of nested type");
+        }
+        if (findDynamic(path) == Dynamic.TRUE) {
+            throw createQueryError("path [" + path + "] is not in the mapping, so it is not indexed, although a dynamic"
+                    + " template could add it as [nested]; add it with PUT /{index}/_mapping or a rebuild");
+        }
+        return null;
     }
 
     public @Nullable Mapping findMapping(String path) {
@@ -296,13 +371,18 @@ public final class Schema {
             checkNameLength(path);
         }
         nameCheck.accept(path);
+        if (scope != null) {
+            return scope.resolveField(path);
+        }
         if (mapping != null) {
             return mapping instanceof FieldMapping field ? field : null;
         }
-        ObjectMapping parent = findEnclosingObject(path);
+        ObjectMapping parent = root.object().findEnclosingObject(path);
         if (parent.dynamic() == Dynamic.NESTED) {
-            throw createQueryError(
-                    "field [" + path + "] is in the [nested] object [" + parent.name() + "], which is not indexed");
+            throw createQueryError("field [" + path + "] is in the [nested] object [" + parent.name() + "], "
+                    + (parent.nested() == null
+                            ? "which is not indexed until a rebuild"
+                            : "so only a [nested] query can read it"));
         }
         if (parent.dynamic() == Dynamic.UNSPECIFIED
                 || hasDynamic(parent, Dynamic.TRUE)
@@ -317,6 +397,10 @@ public final class Schema {
     public void checkPattern(String pattern) {
         checkNameLength(pattern);
         nameCheck.accept(pattern);
+        if (scope != null) {
+            scope.checkPattern(pattern);
+            return;
+        }
         String prefix = pattern.substring(0, pattern.indexOf('*'));
         for (String name : rootIncludingNames) {
             if (name.startsWith(prefix) || prefix.startsWith(name + ".")) {
@@ -338,7 +422,7 @@ public final class Schema {
         boolean belowField =
                 mappingsByPath.get(prefix.substring(0, Math.max(0, prefix.lastIndexOf('.')))) instanceof FieldMapping;
         return !belowField
-                && (hasDynamic(findEnclosingObject(prefix + "*"), dynamic)
+                && (hasDynamic(root.object().findEnclosingObject(prefix + "*"), dynamic)
                         || objects.stream()
                                 .anyMatch(object -> hasDynamic(object, dynamic)
                                         && object.name().startsWith(prefix)));
@@ -361,17 +445,6 @@ public final class Schema {
         return object.enabled() && object.dynamic() == dynamic;
     }
 
-    private ObjectMapping findEnclosingObject(String path) {
-        ObjectMapping parent = root.object();
-        for (String name : path.split("\\.", -1)) {
-            if (!(parent.properties().get(name) instanceof ObjectMapping child)) {
-                break;
-            }
-            parent = child;
-        }
-        return parent;
-    }
-
     @Nullable
     DynamicTemplates findCopyingTemplates() {
         return root.copyingTemplates();
@@ -380,7 +453,9 @@ public final class Schema {
     /** Returns whether no object above {@code path} has {@code enabled: false}. */
     public boolean readsPath(String path) {
         for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
-            if (mappingsByPath.get(path.substring(0, end)) instanceof ObjectMapping object && !object.enabled()) {
+            if (mappingsByPath.get(path.substring(0, end)) instanceof ObjectMapping object
+                    && !object.enabled()
+                    && object.nested() == null) {
                 return false;
             }
         }
@@ -426,7 +501,7 @@ public final class Schema {
                 .toList();
     }
 
-    private static ApiException createQueryError(String reason) {
+    static ApiException createQueryError(String reason) {
         return new ApiException(400, "query_shard_exception", reason);
     }
 
@@ -443,42 +518,6 @@ public final class Schema {
         return !root.sourceIncludes().isEmpty() || !root.sourceExcludes().isEmpty();
     }
 
-    private static List<SortKey> parseSortKeys(JsonNode sort, Map<String, Mapping> mappingsByPath) {
-        JsonObjectReader reader = new JsonObjectReader(sort, "index.sort", "illegal_argument_exception");
-        List<String> names = reader.listStrings("field");
-        List<SortKey> keys = new ArrayList<>();
-        for (int i = 0; i < names.size(); i++) {
-            if (!(mappingsByPath.get(names.get(i)) instanceof FieldMapping field)) {
-                throw reader.createError("names the unmapped field [" + names.get(i) + "]");
-            }
-            boolean descending = getSortOption(reader, "order", i, "asc", "desc", false);
-            boolean selectMaximum = getSortOption(reader, "mode", i, "min", "max", descending);
-            boolean missingFirst = getSortOption(reader, "missing", i, "_last", "_first", false);
-            keys.add(new SortKey(field, descending, selectMaximum, missingFirst == descending));
-        }
-        reader.rejectUnreadKeys();
-        return List.copyOf(keys);
-    }
-
-    private static boolean getSortOption(
-            JsonObjectReader sort,
-            String key,
-            int fieldIndex,
-            String falseValue,
-            String trueValue,
-            boolean defaultValue) {
-        List<String> values = sort.listStrings(key);
-        if (values.isEmpty()) {
-            return defaultValue;
-        }
-        if (values.size() != sort.listNodes("field").size()
-                || !List.of(falseValue, trueValue).containsAll(values)) {
-            throw sort.createError(
-                    "[" + key + "] must be " + falseValue + " or " + trueValue + " for each [field], got " + values);
-        }
-        return values.get(fieldIndex).equals(trueValue);
-    }
-
     /** Delegates to the index analyzer of each text field, and to the normalizer of each keyword field. */
     private final class FieldAnalyzer extends DelegatingAnalyzerWrapper {
         FieldAnalyzer() {
@@ -487,7 +526,7 @@ public final class Schema {
 
         @Override
         protected Analyzer getWrappedAnalyzer(String fieldName) {
-            Analyzer fieldAnalyzer = switch (mappingsByPath.get(fieldName)) {
+            Analyzer fieldAnalyzer = switch (findField(fieldName)) {
                 case TextMapping text -> text.getIndexAnalyzer();
                 case KeywordMapping keyword -> keyword.findNormalizer();
                 case null, default -> null;
@@ -497,7 +536,7 @@ public final class Schema {
 
         @Override
         public int getPositionIncrementGap(String fieldName) {
-            return mappingsByPath.get(fieldName) instanceof TextMapping text ? text.getPositionGap() : 0;
+            return findField(fieldName) instanceof TextMapping text ? text.getPositionGap() : 0;
         }
     }
 }

@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.lucene.index.IndexableField;
@@ -45,8 +47,12 @@ final class SourceParser {
     private final JsonParser parser;
     private final int sourceLength;
     private final int maxDepth;
-    private final @Nullable Consumer<IndexableField> document;
     private final @Nullable Consumer<String> onUnmappedPath;
+
+    /** Is a {@link NestedWriter} within an object of a {@code nested} field that is being indexed. */
+    private @Nullable Consumer<IndexableField> document;
+
+    private @Nullable Map<NestedMapping, NestedWriter> nestedWriters;
     private boolean hasUnmappedName;
 
     /** The fields that take one value per document, and have received it. */
@@ -128,6 +134,9 @@ final class SourceParser {
             if (parser.nextToken() != null) {
                 throw createError(id, "the source has content after its JSON object");
             }
+            if (pass.nestedWriters != null) {
+                pass.nestedWriters.values().forEach(NestedWriter::finishDocument);
+            }
             if (pass.hasUnmappedName
                     && root.indexesUnmappedPaths()
                     && document != null
@@ -168,7 +177,7 @@ final class SourceParser {
             throw createError(id, "the source is nested deeper than [limits.max_nesting_depth] of " + maxDepth);
         }
         if (mapping instanceof ObjectMapping object && object.nestedStructure() != null) {
-            parseValue(object.nestedStructure());
+            parseValue(object.nestedStructure(), null);
         } else if (mapping instanceof GeoPointMapping field && token.isStructStart()) {
             parsePoints(field);
         } else if (mapping instanceof VectorMapping field && token != JsonToken.VALUE_NULL) {
@@ -179,6 +188,8 @@ final class SourceParser {
             }
         } else if (mapping instanceof FieldMapping field) {
             parseField(field, token);
+        } else if (mapping instanceof ObjectMapping object && object.nested() != null) {
+            parseNestedObject(object.nested());
         } else if (token == JsonToken.START_OBJECT) {
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 parser.nextToken();
@@ -193,14 +204,47 @@ final class SourceParser {
             templates.listCopyTargets(field.name(), token, text).forEach(target -> addValue(target, text, token));
         } else if (mapping instanceof ObjectMapping object && object.enabled() && token != JsonToken.VALUE_NULL) {
             throw createError(id, "field [" + object.name() + "] is mapped as an object, but has a scalar value");
+        } else if (document instanceof NestedWriter writer
+                && ObjectMapping.UNINDEXED_VALUE.equals(mapping)
+                && token != JsonToken.VALUE_NULL) {
+            writer.addUnindexedValue();
         }
+    }
+
+    /** Consumes the value at the current token, and appends its fields to {@code target} instead of {@link #document}. */
+    private void parseValue(Mapping mapping, @Nullable Consumer<IndexableField> target) {
+        Consumer<IndexableField> outerDocument = document;
+        document = target;
+        parseValue(mapping);
+        document = outerDocument;
+    }
+
+    private void parseNestedObject(NestedMapping nested) {
+        Consumer<IndexableField> target = document;
+        if (target == null || target instanceof FieldCounter || parser.currentToken() != JsonToken.START_OBJECT) {
+            parseValue(nested.getContent());
+            return;
+        }
+        nestedWriters = nestedWriters == null ? new LinkedHashMap<>() : nestedWriters;
+        NestedWriter writer = nestedWriters.computeIfAbsent(nested, _ -> new NestedWriter(nested, target));
+        parseValue(nested.getContent(), writer);
+        writer.finishObject();
     }
 
     /** Resolves {@code name}, which may be a dotted path, and returns null if its value is not indexed. */
     private @Nullable Mapping findProperty(ObjectMapping object, String name) {
+        if (object.nested() != null) {
+            throw createError(
+                    id,
+                    "field [" + object.name() + "] is [nested], so a dotted name cannot contain its field [" + name
+                            + "]");
+        }
         if (!object.enabled()) {
             ObjectMapping structure = object.nestedStructure();
-            return structure == null ? null : findProperty(structure, name);
+            if (structure != null) {
+                return findProperty(structure, name);
+            }
+            return ObjectMapping.UNINDEXED_VALUE.equals(object) ? object : null;
         }
         Mapping mapping = object.properties().get(name);
         if (mapping != null) {
@@ -231,7 +275,11 @@ final class SourceParser {
             onUnmappedPath.accept(object.name().isEmpty() ? path[0] : object.name() + "." + path[0]);
         }
         hasUnmappedName |= object.dynamic() == Dynamic.UNSPECIFIED;
-        return object.dynamic() == Dynamic.TRUE ? findUnmappedField(object, name) : null;
+        return switch (object.dynamic()) {
+            case TRUE -> findUnmappedField(object, name);
+            case NESTED -> ObjectMapping.UNINDEXED_VALUE;
+            default -> null;
+        };
     }
 
     /** Returns null if no template can copy the values of the field {@code name} in {@code parent}. */

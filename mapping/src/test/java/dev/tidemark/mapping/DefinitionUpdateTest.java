@@ -22,6 +22,7 @@ class DefinitionUpdateTest {
        'filter': {'synonyms': {'type': 'synonym_graph', 'synonyms': ['a, b'], 'updateable': true}, 'stops': {'type': 'stop'}},
        'analyzer': {'searching': {'tokenizer': 'standard', 'filter': ['synonyms']}, 'indexing': {'tokenizer': 'standard', 'filter': ['stops']}}}},
      'mappings': {'properties': {'title': {'type': 'text', 'analyzer': 'indexing', 'search_analyzer': 'searching'}, 'body': {'type': 'text'},
+       'offers': {'type': 'nested', 'properties': {'note': {'type': 'text', 'analyzer': 'undefined'}}},
        'raw': {'enabled': false}, 'strict': {'dynamic': 'strict'}, 'seller': {'properties': {'name': {'type': 'keyword'}}}}}}""";
 
     private static final Layout LAYOUT = Layouts.parseLayout(parseJson(DEFINITION), null, Settings.DEFAULTS);
@@ -51,6 +52,8 @@ class DefinitionUpdateTest {
                 "{'mappings': {'properties': {'raw': {'enabled': false, 'properties': {'a': {'type': 'long'}}}}}}",
                 "{'mappings': {'properties': {'body': {'type': 'text', 'fields': {'raw': {'type': 'keyword'}}}}}}",
                 "{'mappings': {'dynamic': 'strict'}}",
+                "{'mappings': {'properties': {'offers': {'type': 'nested', 'properties': {'a': {'type': 'long'}}}}}}",
+                "{'analysis': {'analyzer': {'undefined': {'type': 'english'}}}}",
                 "{'mappings': {'_source': {'excludes': ['color']}}}",
                 "{'analysis': {'filter': {'stops': {'stopwords': ['a']}}}}",
                 "{'analysis': {'analyzer': {'default': {'type': 'english'}}}}"
@@ -72,7 +75,7 @@ class DefinitionUpdateTest {
     void listsThePathsThatARebuildUnmaps() {
         Layout next = Layouts.parseLayout(parseJson(DEFINITION.replace("'name'", "'other'")), null, Settings.DEFAULTS);
         assertThat(Schema.of(LAYOUT).listUnreportedPaths(Schema.of(next)))
-                .containsExactlyInAnyOrder("raw", "seller.name");
+                .containsExactlyInAnyOrder("offers", "raw", "seller.name");
     }
 
     @Test

@@ -172,6 +172,19 @@ class IndexingVersionTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'n': [{'price': '7', 'address': {'any': 1}, 'other': 1}, null]}; ``
+            {'n': [{'price': 1}, {'price': 'low'}]}; f=rejected
+            {'n.price': 1}; f=rejected
+            """)
+    void validatesTheValuesOfANestedFieldInVersion4(String source, String expectedInVersion4) throws IOException {
+        String properties =
+                "{'n': {'type': 'nested', 'properties': {'price': {'type': 'long'}, 'address': {'type': 'ip'}}}}";
+        assertThat(describeValues(createSchema("{}", properties, 3), source)).isEmpty();
+        assertThat(describeValues(createSchema("{}", properties, 4), source)).isEqualTo(expectedInVersion4);
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             a <Styled> coat; f=a; f=a f=coat
             a <script-tag id=1>wool</script-tag> coat; f=a; f=a f=wool f=coat

@@ -79,7 +79,7 @@ final class AnalyzeOperation {
     }
 
     private static Analyzer getFieldAnalyzer(Schema schema, String fieldName) {
-        Mapping field = schema.findMapping(fieldName);
+        Mapping field = schema.findField(fieldName);
         if (!(field instanceof TextMapping || field instanceof KeywordMapping)) {
             throw new IllegalArgumentException("[field] must be a text or keyword field, got [" + fieldName + "]");
         }

@@ -23,6 +23,9 @@ final class SearchVersionCheck {
         if (body.findValues("script_score").stream().anyMatch(value -> value.has("script"))) {
             throw createError("script_score");
         }
+        if (body.findValues("nested").stream().anyMatch(value -> value.has("path") && value.has("query"))) {
+            throw createError("nested");
+        }
     }
 
     private static ApiException createError(String feature) {

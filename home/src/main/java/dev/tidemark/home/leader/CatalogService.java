@@ -80,10 +80,11 @@ final class CatalogService {
         // A cluster without data does not await a member that has never connected, so its first write has the latest
         // formats.
         maybeRaiseClusterVersion(!proposer.getCatalog().indexes().isEmpty());
+        int indexingVersion = Layout.selectIndexingVersion(proposer.getCatalog());
         return parseOnWorker(() -> {
             ObjectNode body = IndexDefinitions.parseBody(request.body());
             List<UpdateAliasesRequest.Action> aliases = UpdateAliasesRequest.extractAliases(name, body);
-            Layout layout = Layouts.parseLayout(body, null, term.settings());
+            Layout layout = Layouts.parseLayout(body, null, term.settings(), indexingVersion);
             return editor -> {
                 DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
                 FieldTypeVersions.checkLayout(layout, editor.catalog());
@@ -102,10 +103,11 @@ final class CatalogService {
         String name = request.indexName();
         IndexMetadata index = proposer.getCatalog().getIndex(name);
         Layout previous = index.getTargetGeneration().layout();
+        int indexingVersion = Layout.selectIndexingVersion(proposer.getCatalog());
         return parseOnWorker(() -> {
             ObjectNode body = IndexDefinitions.parseRebuildBody(request.body(), index);
             RebuildOptions options = RebuildOptions.extractOptions(body);
-            Layout layout = Layouts.parseLayout(body, previous, term.settings());
+            Layout layout = Layouts.parseLayout(body, previous, term.settings(), indexingVersion);
             options.checkFieldChanges(previous, layout);
             List<String> unreportedPaths = Schema.of(previous).listUnreportedPaths(Schema.of(layout));
             return editor -> {

@@ -34,7 +34,11 @@ record RebuildDryRun(DocumentStore store, Settings settings) {
         Layout previous = index.getTargetGeneration().layout();
         ObjectNode body = IndexDefinitions.parseRebuildBody(request.body(), index);
         RebuildOptions.extractOptions(body);
-        Layout layout = Layouts.parseLayout(body, previous, settings);
+        Layout layout = Layouts.parseLayout(
+                body,
+                previous,
+                settings,
+                Layout.selectIndexingVersion(store.getState().catalog()));
         Schema schema = Schema.of(layout);
         HashRange range = new HashRange(request.startHash(), HashRange.HASH_COUNT);
         RangeScan scan = store.scanRange(

@@ -27,7 +27,10 @@ public final class FieldPatterns {
 
     void addPattern(Schema schema, String pattern) {
         schema.checkPattern(pattern);
-        expandedPatterns.add(pattern);
+        // In a nested query, the mapping alone decides whether a pattern misses a field.
+        if (schema.findScope() == null) {
+            expandedPatterns.add(pattern);
+        }
     }
 
     /** Returns the patterns so far. Only an index node can tell whether one misses an unmapped field of a document. */

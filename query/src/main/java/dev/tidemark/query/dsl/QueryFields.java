@@ -43,6 +43,7 @@ public final class QueryFields {
                         "match_phrase_prefix",
                         "geo_distance",
                         "geo_bounding_box" -> names.addAll(body.propertyNames());
+                case "nested" -> names.add(body.path("path").asString(ALL_FIELDS));
                 case "exists" -> names.add(body.path("field").asString(ALL_FIELDS));
                 case "multi_match", "simple_query_string" -> {
                     List<String> fields = streamValues(body.path("fields"))

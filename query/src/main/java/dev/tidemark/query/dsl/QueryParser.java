@@ -6,10 +6,12 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.Wildcards;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.GeoPoint;
+import dev.tidemark.mapping.NestedMapping;
 import dev.tidemark.mapping.ObjectMapping;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -24,6 +26,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -39,16 +42,40 @@ public final class QueryParser {
             Map.entry("should", Occur.SHOULD),
             Map.entry("filter", Occur.FILTER));
 
+    /** The queries that an object of a {@code nested} field can be tested against. */
+    private static final Set<String> OBJECT_QUERY_TYPES = Set.of(
+            "bool",
+            "constant_score",
+            "dis_max",
+            "match_all",
+            "match_none",
+            "term",
+            "terms",
+            "range",
+            "prefix",
+            "exists",
+            "match",
+            "match_phrase",
+            "match_bool_prefix",
+            "multi_match",
+            "simple_query_string",
+            "geo_distance",
+            "geo_bounding_box");
+
     private final Schema schema;
     private final int maxDepth;
     private final long nowMillis;
     private final FieldQueries fieldQueries;
 
     public QueryParser(Schema schema, int maxDepth, long nowMillis) {
+        this(schema, maxDepth, nowMillis, new FieldQueries(nowMillis));
+    }
+
+    private QueryParser(Schema schema, int maxDepth, long nowMillis, FieldQueries fieldQueries) {
         this.schema = schema;
         this.maxDepth = maxDepth;
         this.nowMillis = nowMillis;
-        this.fieldQueries = new FieldQueries(nowMillis);
+        this.fieldQueries = fieldQueries;
     }
 
     public Schema getSchema() {
@@ -94,6 +121,9 @@ public final class QueryParser {
         String type = clause.propertyNames().iterator().next();
         JsonObjectReader body = new JsonObjectReader(
                 clause.get(type), type, type.equals("bool") ? "x_content_parse_exception" : ERROR_TYPE);
+        if (schema.findScope() != null && !OBJECT_QUERY_TYPES.contains(type)) {
+            throw new ApiException(400, ERROR_TYPE, "unsupported query [" + type + "] in the [query] of [nested]");
+        }
         return switch (type) {
             case "match_all" -> finishQuery(MatchAllDocsQuery.INSTANCE, body);
             case "match_none" -> finishQuery(FieldQueries.NO_MATCH, body);
@@ -105,7 +135,7 @@ public final class QueryParser {
                 yield finishQuery(createIdsQuery(listTerms(body, "values")), body);
             }
             case "exists" -> finishQuery(createExistsQuery(body.getString("field")), body);
-
+            case "nested" -> finishQuery(parseNested(body, depth), body);
             case "terms" -> parseTerms(body);
             case "geo_distance" -> finishQuery(parseGeoDistance(body), body);
             case "multi_match" -> finishQuery(new TextQueries(schema, fieldQueries, body).parseMultiMatch(), body);
@@ -164,6 +194,25 @@ public final class QueryParser {
                                 createValueQuery(name, parameters.getString("value"), fieldQueries::createPrefixQuery));
             default -> throw new ApiException(400, ERROR_TYPE, "unsupported query [" + type + "]");
         };
+    }
+
+    private Query parseNested(JsonObjectReader body, int depth) {
+        String path = body.getString("path");
+        JsonNode clause = body.getNode("query");
+        String scoreMode = body.getChoice("score_mode", "avg", "sum", "max", "min", "none");
+        boolean ignoreUnmapped = body.getBoolean("ignore_unmapped", false);
+        NestedMapping nested = schema.resolveNested(path);
+        if (nested == null && ignoreUnmapped) {
+            return FieldQueries.NO_MATCH;
+        }
+        if (nested == null) {
+            throw new IllegalArgumentException("[nested] failed to find nested object under path [" + path + "]");
+        }
+        return new NestedQuery(
+                nested,
+                new QueryParser(schema.withScope(nested), maxDepth, nowMillis, fieldQueries)
+                        .parseClause(clause, depth + 1),
+                NestedQuery.ScoreAggregate.valueOf(scoreMode.toUpperCase(Locale.ROOT)));
     }
 
     private FunctionScoreParser createFunctionParser(int depth) {
@@ -311,7 +360,10 @@ public final class QueryParser {
         return values;
     }
 
-    private static Query createIdsQuery(List<String> ids) {
+    private Query createIdsQuery(List<String> ids) {
+        if (schema.findScope() != null) {
+            throw new IllegalArgumentException("[nested] does not support the field [_id] in its [query]");
+        }
         return new TermInSetQuery(
                 StoredDocuments.ID_FIELD,
                 ids.stream().map(id -> StoredDocuments.createIdTerm(id).bytes()).toList());
@@ -320,6 +372,10 @@ public final class QueryParser {
     private Query createExistsQuery(String name) {
         if (name.equals(StoredDocuments.ID_FIELD)) {
             return MatchAllDocsQuery.INSTANCE;
+        }
+        if (schema.findScope() instanceof NestedMapping nested
+                && nested.getPath().equals(name)) {
+            return new ConstantScoreQuery(new TermQuery(NestedMapping.createExistsTerm(name)));
         }
         if (!name.contains("*") && !(schema.findMapping(name) instanceof ObjectMapping)) {
             FieldMapping field = schema.resolveField(name);

@@ -46,7 +46,7 @@ final class RangeSetQuery extends Query {
         return new NumericRange(fieldName, lowerBounds[0], upperBounds[upperBounds.length - 1]);
     }
 
-    private boolean containsValue(long value) {
+    boolean containsValue(long value) {
         int low = 0;
         int high = lowerBounds.length;
         while (low < high) {

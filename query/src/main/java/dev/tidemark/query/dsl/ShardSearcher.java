@@ -20,6 +20,12 @@ public abstract class ShardSearcher extends IndexSearcher {
     /** Returns the number of tokens in the field of all live documents, or 1 if there is none. */
     public abstract long countTokens(String fieldName) throws IOException;
 
+    /** Returns the sum of the frequencies of {@code term} in the live documents. */
+    public abstract long countOccurrences(Term term) throws IOException;
+
+    /** Throws once the search has timed out or is cancelled. */
+    public abstract void checkDeadline();
+
     /** Returns the default pivot of a {@code rank_feature} field, from the live documents. */
     public abstract float computeFeaturePivot(String fieldName) throws IOException;
 

@@ -105,13 +105,27 @@ public class LiveSearcher extends ShardSearcher {
 
     @Override
     public float computeFeaturePivot(String fieldName) throws IOException {
-        return shard.getCache().featurePivots.computePivot(getSegments(), fieldName, deadlineCheck);
+        return shard.getCache().liveTotals.computePivot(getSegments(), fieldName, deadlineCheck);
+    }
+
+    @Override
+    public long countOccurrences(Term term) throws IOException {
+        ShardTerm shardTerm = findTerm(term);
+        long count = 0;
+        for (CachedSegment segment : getSegments()) {
+            int docFreq = shardTerm.getDocFreq(segment);
+            if (docFreq > 0) {
+                count += shard.getCache().liveTotals.countOccurrences(segment.getState(), term, docFreq, deadlineCheck);
+            }
+        }
+        return count;
     }
 
     public List<CachedSegment> getSegments() {
         return shard.getSegments();
     }
 
+    @Override
     public void checkDeadline() {
         deadlineCheck.run();
     }

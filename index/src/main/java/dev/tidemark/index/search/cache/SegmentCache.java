@@ -18,7 +18,7 @@ import org.apache.lucene.index.Terms;
 
 /** What a node keeps in memory for its disk segments: their access paths, and the lengths of their text fields. Thread-safe. */
 public final class SegmentCache {
-    final FeaturePivots featurePivots = new FeaturePivots();
+    final LiveTotals liveTotals = new LiveTotals();
 
     final VectorIndexes vectorIndexes;
 

@@ -19,6 +19,7 @@ final class LucenePlan extends Plan {
     private final IOSupplier<LiveSearcher.LeafWeight> weightFactory;
     private final List<Plan> preconditions;
     private LiveSearcher.@Nullable LeafWeight weight;
+    private boolean testsLast;
 
     /** The scores of the latest matches, by doc id modulo the length, so that a phrase's positions are read only once. */
     private float[] recentScores = new float[0];
@@ -36,6 +37,12 @@ final class LucenePlan extends Plan {
         this.preconditions = preconditions;
     }
 
+    /** Makes this plan test only what the other required clauses have left, whatever its scorer's cost. Returns it. */
+    LucenePlan testLast() {
+        testsLast = true;
+        return this;
+    }
+
     @Override
     OpeningOrder getOpeningOrder() {
         return preconditions.isEmpty() ? OpeningOrder.LUCENE : OpeningOrder.TERM;
@@ -44,7 +51,7 @@ final class LucenePlan extends Plan {
     @Override
     @Nullable
     Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
-        if (preconditions.isEmpty()) {
+        if (preconditions.isEmpty() && !testsLast) {
             ScorerSupplier supplier = openSupplier(range.segment());
             if (supplier == null) {
                 return null;

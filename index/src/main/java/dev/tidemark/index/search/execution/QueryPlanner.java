@@ -5,6 +5,7 @@ import dev.tidemark.query.dsl.ColumnQuery;
 import dev.tidemark.query.dsl.CrossFieldTerms;
 import dev.tidemark.query.dsl.DeferredRewriteQuery;
 import dev.tidemark.query.dsl.FunctionScoreQuery;
+import dev.tidemark.query.dsl.NestedQuery;
 import dev.tidemark.query.dsl.ShardDependentQuery;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -87,6 +88,7 @@ public final class QueryPlanner {
             case MultiTermQuery terms when isTermSet(terms) -> compileTermSet(terms, constantScore);
             case ShardDependentQuery _ -> compileCrossFieldWord(query, scoring);
             case FunctionScoreQuery function -> compileFunctions(function, scoring);
+            case NestedQuery nested -> compileNested(nested, scoring);
             case SynonymQuery synonyms when hasNoBoosts(synonyms) -> compileSynonyms(synonyms, scoring);
             case PhraseQuery phrase -> compilePhrase(phrase, scoring);
             case MultiPhraseQuery phrase -> {
@@ -264,7 +266,19 @@ public final class QueryPlanner {
                 scoring.needed());
     }
 
-    private Plan createLucenePlan(Query query, List<Plan> preconditions, Scoring scoring) {
+    private Plan compileNested(NestedQuery query, Scoring scoring) throws IOException {
+        float constantScore = scoring.needed() ? query.computeConstantScore(searcher, scoring.boost()) : 0;
+        boolean scoresObjects = Float.isNaN(constantScore);
+        Plan plan = createPlan(query.getCandidates().filter(), false);
+        if (scoresObjects || !query.getCandidates().exact()) {
+            Plan objectTest = createLucenePlan(query, List.of(), scoresObjects ? scoring : Scoring.NONE)
+                    .testLast();
+            plan = new BooleanPlan(new ArrayList<>(List.of(plan, objectTest)), null, List.of());
+        }
+        return scoresObjects || constantScore == 0 ? plan : new ConstantPlan(plan, constantScore);
+    }
+
+    private LucenePlan createLucenePlan(Query query, List<Plan> preconditions, Scoring scoring) {
         return scoring.needed()
                 ? new LucenePlan(
                         () -> searcher.createCachedWeight(query, ScoreMode.COMPLETE, scoring.boost()),

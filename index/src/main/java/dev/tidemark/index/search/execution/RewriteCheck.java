@@ -3,6 +3,7 @@ package dev.tidemark.index.search.execution;
 import dev.tidemark.query.dsl.ColumnQuery;
 import dev.tidemark.query.dsl.CrossFieldTerms;
 import dev.tidemark.query.dsl.FunctionScoreQuery;
+import dev.tidemark.query.dsl.NestedQuery;
 import dev.tidemark.query.dsl.ShardDependentQuery;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,6 +53,7 @@ final class RewriteCheck {
             case DisjunctionMaxQuery best ->
                 best.getTieBreakerMultiplier() < 1 && areCompilable(best.getDisjuncts(), boostCount);
             case MultiTermQuery terms -> QueryPlanner.isTermSet(terms);
+            case NestedQuery nested -> isCompilable(nested.getCandidates().filter(), 0);
             case ConstantScoreQuery constant -> isCompilable(constant.getQuery(), 0);
             // The expansion boosts each term.
             case ShardDependentQuery _ -> isCrossFieldWord(query) && boostCount < MAX_NESTED_BOOST_COUNT;

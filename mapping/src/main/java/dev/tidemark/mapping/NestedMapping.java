@@ -1,0 +1,132 @@
+package dev.tidemark.mapping;
+
+import dev.tidemark.mapping.ObjectMapping.Dynamic;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.Term;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indexed content of a {@code nested} field. Its objects stay in the Lucene document of their source: each field has the values of all of them, and
+ * the binary doc value at {@link #getPath} keeps them apart ({@link NestedObjects}). Immutable. See journal/nested-fields.md.
+ */
+public final class NestedMapping {
+    public static final int MIN_INDEXING_VERSION = 4;
+
+    /** The frequencies of its terms count objects and tokens. No mapped field's name starts with a dot. */
+    static final String COUNTS_FIELD = ".nested_counts";
+
+    private final ObjectMapping content;
+    private final Map<String, Mapping> mappingsByPath;
+    private final Map<String, String> unindexedReasons;
+    private final List<FieldMapping> fields;
+    private final Map<String, Integer> ordinalsByName = new HashMap<>();
+
+    /** Both maps are sorted by path. {@code unindexedReasons} has the fields whose definitions are unsupported. */
+    NestedMapping(ObjectMapping content, Map<String, Mapping> mappingsByPath, Map<String, String> unindexedReasons) {
+        this.content = content;
+        this.mappingsByPath = mappingsByPath;
+        this.unindexedReasons = unindexedReasons;
+        fields = mappingsByPath.values().stream()
+                .filter(FieldMapping.class::isInstance)
+                .map(FieldMapping.class::cast)
+                .toList();
+        fields.forEach(field -> ordinalsByName.put(field.getName(), ordinalsByName.size()));
+    }
+
+    public String getPath() {
+        return content.name();
+    }
+
+    /** Returns the fields and multi-fields by ordinal. The list is the same throughout a generation. */
+    public List<FieldMapping> getFields() {
+        return fields;
+    }
+
+    /** Returns -1 unless {@code fieldName} is one of {@link #getFields}. */
+    public int findOrdinal(String fieldName) {
+        return ordinalsByName.getOrDefault(fieldName, -1);
+    }
+
+    /** Returns the term of the documents that have a value in the field {@code name}, or an object if that is {@link #getPath}. */
+    public static Term createExistsTerm(String name) {
+        return new Term(FieldMapping.FIELD_NAMES_FIELD, name);
+    }
+
+    /** Returns the term that occurs once for each object with a term in {@code fieldName}. */
+    public static Term createObjectCountTerm(String fieldName) {
+        return new Term(COUNTS_FIELD, "objects:" + fieldName);
+    }
+
+    /** Returns the term that occurs once for each token in {@code fieldName} but the first of its object. */
+    public static Term createExtraTokenTerm(String fieldName) {
+        return new Term(COUNTS_FIELD, "tokens:" + fieldName);
+    }
+
+    ObjectMapping getContent() {
+        return content;
+    }
+
+    Map<String, Mapping> getMappingsByPath() {
+        return mappingsByPath;
+    }
+
+    /** Returns the innermost object above or at {@code path}, which starts with {@link #getPath} and a dot. */
+    ObjectMapping findEnclosingObject(String path) {
+        return content.findEnclosingObject(path.substring(getPath().length() + 1));
+    }
+
+    /** As {@link Schema#resolveField}, within a {@code nested} query. An object has no field outside its path. */
+    @Nullable
+    FieldMapping resolveField(String path) {
+        if (mappingsByPath.get(path) instanceof FieldMapping field) {
+            return field;
+        }
+        if (MappingParser.METADATA_FIELDS.contains(path)) {
+            throw Schema.createQueryError("[nested] does not support the field [" + path + "] in its [query]");
+        }
+        checkIndexed(path);
+        if (path.startsWith(getPath() + ".")
+                && !mappingsByPath.containsKey(path)
+                && findEnclosingObject(path).dynamic() == Dynamic.NESTED) {
+            throw Schema.createQueryError("field [" + path
+                    + "] is not in the mapping, so it is not indexed; add it with PUT /{index}/_mapping or a rebuild");
+        }
+        return null;
+    }
+
+    /** Throws if {@code path} is at or below a field whose definition is unsupported. */
+    void checkIndexed(String path) {
+        for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
+            String reason = unindexedReasons.get(path.substring(0, end));
+            if (reason != null) {
+                throw Schema.createQueryError(
+                        "field [" + path + "] in the [nested] object [" + getPath() + "] is not indexed: " + reason);
+            }
+        }
+    }
+
+    /** Throws if {@code pattern}, which has a {@code *}, could select a field of an object that is not indexed. */
+    void checkPattern(String pattern) {
+        String prefix = pattern.substring(0, pattern.indexOf('*'));
+        String parentPath = prefix.substring(0, Math.max(0, prefix.lastIndexOf('.')));
+        checkIndexed(parentPath);
+        unindexedReasons.keySet().stream()
+                .filter(path -> path.startsWith(prefix))
+                .findFirst()
+                .ifPresent(this::checkIndexed);
+        boolean startsInDynamicObject = prefix.startsWith(getPath() + ".")
+                && !(mappingsByPath.get(parentPath) instanceof FieldMapping)
+                && findEnclosingObject(prefix + "*").dynamic() == Dynamic.NESTED;
+        if (startsInDynamicObject
+                || mappingsByPath.values().stream()
+                        .anyMatch(mapping -> mapping instanceof ObjectMapping object
+                                && object.dynamic() == Dynamic.NESTED
+                                && object.name().startsWith(prefix))) {
+            throw Schema.createQueryError(
+                    "pattern [" + pattern + "] could select unmapped fields of the [nested] object [" + getPath()
+                            + "], which are not indexed; list the fields, or set [dynamic] to strict or false");
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package dev.tidemark.mapping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.Layout;
+import org.junit.jupiter.api.Test;
+
+class NestedMappingTest {
+    private static final String MAPPINGS = """
+            {"dynamic": "strict", "_source": {"excludes": ["cost", "v.cost"]}, "properties": {"cost": {"type": "long"},
+              "v": {"type": "nested", "properties": {"cost": {"type": "long"}, "size": {"type": "keyword"}}}}}""";
+
+    private static final Layout VERSION_3 = createLayout(MAPPINGS, 3);
+    private static final Layout VERSION_4 = createLayout(MAPPINGS, 4);
+
+    @Test
+    void refusesAQueryUntilTheGenerationIsRebuilt() {
+        assertThatThrownBy(() -> Schema.of(VERSION_3).resolveNested("v")).hasMessageContaining("_rebuild");
+        assertThat(Schema.of(VERSION_4).resolveNested("v")).isNotNull();
+    }
+
+    @Test
+    void reindexesAnUpdateOfAnIndexedObject() {
+        assertThat(Schema.of(VERSION_3).getAttributeFields().isUnindexed("v.cost"))
+                .isTrue();
+        assertThat(Schema.of(VERSION_4).getAttributeFields().isUnindexed("v.cost"))
+                .isFalse();
+        assertThat(Schema.of(VERSION_4).getAttributeFields().isAttribute("v.cost"))
+                .isFalse();
+    }
+
+    @Test
+    void exposesOnlyTheHiddenFieldsThatVersion4AlsoIndexes() {
+        assertThat(HiddenFields.listExposedFields(VERSION_3, VERSION_4)).containsExactly("v.cost");
+        assertThat(HiddenFields.listExposedFields(VERSION_4, VERSION_3)).isEmpty();
+    }
+
+    @Test
+    void findsTheBreakingChangesOfItsFields() {
+        Schema nested = Schema.of(VERSION_4);
+        Schema flat = Schema.of(createLayout(MAPPINGS.replace("nested", "object"), 4));
+        assertThat(MappingChanges.findBreakingChanges(Schema.of(VERSION_3), nested))
+                .isEmpty();
+        assertThat(MappingChanges.findBreakingChanges(nested, flat)).containsOnlyKeys("v.cost", "v.size");
+        assertThat(MappingChanges.findBreakingChanges(flat, nested)).containsOnlyKeys("v.cost", "v.size");
+        assertThat(MappingChanges.findBreakingChanges(
+                        nested, Schema.of(createLayout(MAPPINGS.replace("keyword", "ip"), 4))))
+                .containsOnlyKeys("v.size");
+    }
+
+    @Test
+    void detectsAStrictFieldThatANewerGenerationAdds() {
+        AddedFields added =
+                new AddedFields(Schema.of(VERSION_4), Schema.of(createLayout(MAPPINGS.replace("size", "color"), 4)));
+        assertThat(added.isForbiddenAddition("v.color")).isTrue();
+        assertThat(added.isForbiddenAddition("v.cost")).isFalse();
+        assertThat(added.isForbiddenAddition("v.other")).isFalse();
+    }
+
+    private static Layout createLayout(String mappings, int indexingVersion) {
+        return new Layout(1, 0, false, "{}", mappings, indexingVersion);
+    }
+}
