@@ -126,7 +126,7 @@ final class ClusterLauncher {
         if (directory.isSecure()) {
             issueCredentials(directory, directory.readState().clusterId(), sharedNodes);
         }
-        List<String> arguments = new ArrayList<>(directory.readState().javaOptions());
+        List<String> arguments = readNodeOptions(directory);
         arguments.addAll(List.of(
                 "-Xms" + SHARED_HEAP,
                 "-Xmx" + SHARED_HEAP,
@@ -146,7 +146,7 @@ final class ClusterLauncher {
         if (directory.isSecure()) {
             issueCredentials(directory, directory.readState().clusterId(), List.of(name));
         }
-        List<String> arguments = new ArrayList<>(directory.readState().javaOptions());
+        List<String> arguments = readNodeOptions(directory);
         if (!classPath.isEmpty()) {
             arguments.addAll(List.of("-cp", classPath));
         }
@@ -188,10 +188,16 @@ final class ClusterLauncher {
         return process;
     }
 
+    /** An earlier release may have stored the options, so those that this build needs are added at each start. */
+    private static List<String> readNodeOptions(ClusterDirectory directory) {
+        List<String> options = new ArrayList<>(directory.readState().javaOptions());
+        options.add("--add-modules=jdk.incubator.vector");
+        return options;
+    }
+
     private static List<String> listNodeOptions(LocalClusterSpec spec) {
         List<String> options = new ArrayList<>(COMMON_JAVA_OPTIONS);
-        options.addAll(
-                List.of("-Xmx" + spec.heap(), "-XX:+UseCompactObjectHeaders", "--add-modules=jdk.incubator.vector"));
+        options.addAll(List.of("-Xmx" + spec.heap(), "-XX:+UseCompactObjectHeaders"));
         // The optimizing compiler of 15 JVMs would take a small machine's CPU for minutes.
         options.addAll(
                 isCpuConstrained(spec)
