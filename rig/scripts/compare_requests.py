@@ -26,11 +26,11 @@ from typing import Any
 SAMPLE_SIZE = 50_000
 MGET_SIZE = 1_000
 STOP_WORD_COUNT = 100
-WARM_UP_PASS_COUNT = 2
 WARM_UP_REQUEST_COUNT = 5_000
 IDLE_SECONDS = 2
 TIMEOUT_SECONDS = 60
-CHECKED_REQUEST_COUNT = 40
+CHECKED_REQUEST_COUNT = 20
+REFRESH_SECONDS = 3
 BULKS_PER_SECOND = 20
 PRICE_CHANGE_RATIO = 0.7
 RELATIVE_TOLERANCE = 1e-4
@@ -194,7 +194,7 @@ def are_values_close(first: Any, second: Any) -> bool:
 
 
 def check_class(request_class: RequestClass, servers: list[Server], _: argparse.Namespace) -> None:
-    """Compares totals, sort values and aggregations, and apart from them the scores."""
+    """Compares totals, sort values and aggregations. It also compares scores until the timed writes have deleted documents."""
     for body in request_class.create_bodies(CHECKED_REQUEST_COUNT):
         answers, scores = [], []
         for server in servers:
@@ -203,7 +203,7 @@ def check_class(request_class: RequestClass, servers: list[Server], _: argparse.
             hits, total = response["hits"]["hits"], response["hits"].get("total", {})
             answers.append([total.get("value"), [hit.get("sort") for hit in hits], response.get("aggregations")])
             scores.append([hit["_score"] for hit in hits])
-        request_class.score_mismatch_count += not are_values_close(*scores)
+        request_class.score_mismatch_count += request_class.request_count == 0 and not are_values_close(*scores)
         if not are_values_close(*answers):
             if request_class.answer_mismatch_count == 0:
                 print(f"the answers to {body} differ:", *answers, sep="\n  ", file=sys.stderr)
@@ -273,12 +273,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--index", default="listings", help="its ids must be numbered from 0")
     parser.add_argument("--write-rate", type=int, default=0, help="writes per second, which modify the index")
     parser.add_argument("--seconds", type=float, default=1.2, help="the duration of a batch on the slower server")
+    parser.add_argument("--warm-up-rounds", type=int, default=2)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--connections", type=int, default=8)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    if min(options.seconds, options.rounds, options.connections) <= 0:
-        parser.error("--seconds, --rounds and --connections must be positive")
+    if min(options.seconds, options.warm_up_rounds, options.rounds, options.connections) <= 0:
+        parser.error("--seconds, --warm-up-rounds, --rounds and --connections must be positive")
     if options.write_rate < 0:
         parser.error(f"--write-rate must not be negative, got {options.write_rate}")
     for url in (options.first_url, options.second_url):
@@ -315,15 +316,18 @@ def main() -> int:
     with ThreadPoolExecutor(1) as executor:
         writer = options.write_rate and executor.submit(send_writes, servers, documents, options.write_rate, stop_event)
         try:
-            for run_step in [warm_up_class] * WARM_UP_PASS_COUNT + [measure_class] * options.rounds:
+            for run_step in [warm_up_class] * options.warm_up_rounds + [measure_class] * options.rounds:
                 run_pass(run_step, request_classes, servers, options)
                 idle_samples.append(measure_idle_cores(servers))
         finally:
             stop_event.set()
         if writer:
             writer.result()
+    # By now the writes are searchable, and the servers use the caches that the searches have filled.
+    time.sleep(REFRESH_SECONDS)
+    run_pass(check_class, request_classes, servers, options)
     # The median excludes most of the compilation and merging that follow the first passes.
-    print_table(request_classes, [statistics.median_low(samples[1:]) for samples in zip(*idle_samples)])
+    print_table(request_classes, [statistics.median_low(samples[-1 - options.rounds :]) for samples in zip(*idle_samples)])
     return int(any(request_class.has_failed for request_class in request_classes))
 
 

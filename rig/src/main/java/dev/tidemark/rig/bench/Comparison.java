@@ -21,9 +21,15 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Comparison {
     private static final String ROW_FORMAT = "%-50s %12s %12s %8s";
 
+    /** In a phase of 4 s, a server that lacks 5% of the needed capacity exceeds this median latency. */
+    private static final double SATURATED_MEDIAN_MILLIS = 100;
+
     private Comparison() {}
 
-    /** Returns false if a check failed or the answers differ. After an exception, the logs and the data remain. */
+    /**
+     * Returns false if a check failed, a server was saturated, or the answers differ. After an exception, the logs and the
+     * data remain.
+     */
     public static boolean run(CompareOptions options, PrintWriter output, Consumer<String> log) throws IOException {
         options.validateOptions();
         Path directory = Files.createTempDirectory("tidemark-compare");
@@ -59,12 +65,31 @@ public final class Comparison {
         }
         IOUtils.rm(directory);
         printReport(json, options.workload, output);
-        return json.valueStream()
-                .allMatch(part -> part.path("violations").asLong(0) == 0
-                        && part.path("differences").asLong(0) == 0);
+        return listSaturations(json).isEmpty()
+                && json.valueStream()
+                        .allMatch(part -> part.path("violations").asLong(0) == 0
+                                && part.path("differences").asLong(0) == 0);
     }
 
-    private static void printReport(ObjectNode json, Workload workload, PrintWriter output) {
+    /** Describes each server that refused requests or queued searches, since its CPU time is then not that of the load. */
+    private static List<String> listSaturations(JsonNode json) {
+        List<String> saturations = new ArrayList<>();
+        json.forEachEntry((server, result) -> {
+            long failureCount = result.path("failed_requests").asLong(0);
+            double medianMillis = result.path("searches")
+                    .valueStream()
+                    .mapToDouble(mix -> mix.at("/latency/p50_ms").asDouble(0))
+                    .max()
+                    .orElse(0);
+            if (failureCount > 0 || medianMillis > SATURATED_MEDIAN_MILLIS) {
+                saturations.add("%s was saturated: %d requests failed, and its slowest mix had a median of %s ms"
+                        .formatted(server, failureCount, formatCell(medianMillis)));
+            }
+        });
+        return saturations;
+    }
+
+    static void printReport(ObjectNode json, Workload workload, PrintWriter output) {
         output.println(ROW_FORMAT.formatted("", "Tidemark", "OpenSearch", "ratio"));
         printRow(output, json, "CPU per write, per copy, us", "/writes/cpu_us");
         for (String mix : json.findPath("searches").propertyNames()) {
@@ -84,6 +109,9 @@ public final class Comparison {
         printRow(output, json, "load, s", "/load/seconds");
         printRow(output, json, "violations", "/violations");
         output.println();
+        for (String saturation : listSaturations(json)) {
+            output.println("No ratios, because " + saturation + ". Lower --search-rate or --write-rate.");
+        }
         if (json.has("tidemark")) {
             output.println("Tidemark's us per write: " + json.at("/tidemark/writes/cpu_us_by_role"));
             output.println("Tidemark's us per search: "
@@ -106,8 +134,8 @@ public final class Comparison {
     private static void printRow(PrintWriter output, JsonNode json, String label, String pointer) {
         double tidemark = json.path("tidemark").at(pointer).asDouble(Double.NaN);
         double openSearch = json.path("opensearch").at(pointer).asDouble(Double.NaN);
-        output.println(ROW_FORMAT.formatted(
-                label, formatCell(tidemark), formatCell(openSearch), formatCell(openSearch / tidemark)));
+        String ratio = listSaturations(json).isEmpty() ? formatCell(openSearch / tidemark) : "";
+        output.println(ROW_FORMAT.formatted(label, formatCell(tidemark), formatCell(openSearch), ratio));
     }
 
     private static String formatCell(double value) {

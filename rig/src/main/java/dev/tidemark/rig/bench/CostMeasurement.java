@@ -51,6 +51,12 @@ final class CostMeasurement {
         Report report = Benchmark.runBenchmark(bench, log);
         report.getViolationNotes().forEach(log);
         result.put("violations", result.path("violations").asLong() + report.getViolationCount());
+        long failureCount = report.getJson()
+                .path("failures")
+                .valueStream()
+                .mapToLong(JsonNode::asLong)
+                .sum();
+        result.put("failed_requests", result.path("failed_requests").asLong(0) + failureCount);
         return report.getJson();
     }
 
