@@ -32,8 +32,17 @@ record FieldSummary(String name, Type type, long minimum, long maximum, boolean 
 
     /** Reads all values. Returns null if there is none, if a document has several, or if the codes would not fit in a long. */
     static @Nullable FieldSummary summarizeField(LeafReader reader, String fieldName) throws IOException {
-        Type type = findType(reader, fieldName);
-        if (type == null) {
+        if (DerivedFields.isTermBits(fieldName)) {
+            long bitCount = DerivedFields.countTermBits(reader, fieldName);
+            // With the minimum 1, a word is its own code.
+            return bitCount <= 0
+                    ? null
+                    : new FieldSummary(fieldName, Type.FIXED_NUMBER, 1, (1L << bitCount) - 1, false, false);
+        }
+        String sourceName = DerivedFields.getSourceName(fieldName);
+        Type type = findType(reader, sourceName);
+        if (type == null
+                || (DerivedFields.isDerived(fieldName) && !DerivedFields.hasNumberArrays(reader, sourceName))) {
             return null;
         }
         long minimum = Long.MAX_VALUE;

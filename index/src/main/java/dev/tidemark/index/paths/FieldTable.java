@@ -88,7 +88,7 @@ final class FieldTable {
         };
         rows = new RowTable(state.getContent().getMaxDoc(), wordBytes, wordSource, allocation);
         for (Field field : fields.values()) {
-            if (state.hasUpdates(field.summary.name())) {
+            if (state.hasUpdates(DerivedFields.getSourceName(field.summary.name()))) {
                 updatedFieldNames.add(field.summary.name());
             }
             if (field.summary.monotonic()) {
@@ -112,12 +112,14 @@ final class FieldTable {
         for (int i = 0; hasLiveness && i < changes.deletedDocIds().length; i++) {
             rows.setCode(changes.deletedDocIds()[i], PackedField.LIVENESS, 0);
         }
-        changes.writesByField().forEach((fieldName, writes) -> {
-            Field field = fields.get(fieldName);
-            if (field != null) {
-                updatedFieldNames.add(fieldName);
-                if (field.summary.type() != FieldSummary.Type.UPDATABLE_NUMBER || !tryWriteValues(field, writes)) {
-                    fields.remove(fieldName);
+        changes.writesByField().forEach((sourceName, writes) -> {
+            for (String fieldName : DerivedFields.listUpdatedNames(sourceName)) {
+                Field field = fields.get(fieldName);
+                if (field != null) {
+                    updatedFieldNames.add(fieldName);
+                    if (field.summary.type() != FieldSummary.Type.UPDATABLE_NUMBER || !tryWriteValues(field, writes)) {
+                        fields.remove(fieldName);
+                    }
                 }
             }
         });

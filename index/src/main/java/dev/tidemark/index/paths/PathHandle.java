@@ -38,7 +38,9 @@ public final class PathHandle {
         }
         PathVersion current = findVersion();
         Column column = current == null ? null : current.findColumn(fieldName);
-        if (column == null && owner.getUsage() instanceof PathUsage.Frozen frozen && !state.hasUpdates(fieldName)) {
+        if (column == null
+                && owner.getUsage() instanceof PathUsage.Frozen frozen
+                && !state.hasUpdates(DerivedFields.getSourceName(fieldName))) {
             PathVersion newest = frozen.findLiveVersion();
             return newest == null ? null : newest.findUnchangedColumn(fieldName);
         }

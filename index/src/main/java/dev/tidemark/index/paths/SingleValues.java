@@ -26,7 +26,7 @@ final class SingleValues {
         documents = Objects.requireNonNullElse(
                 field != null && field.getDocValuesType() == DocValuesType.SORTED_SET
                         ? DocValues.unwrapSingleton(DocValues.getSortedSet(segment, fieldName))
-                        : DocValues.unwrapSingleton(DocValues.getSortedNumeric(segment, fieldName)),
+                        : DocValues.unwrapSingleton(DerivedFields.openNumbers(segment, fieldName)),
                 DocIdSetIterator.empty());
         dense = documents.nextDoc() == 0 && documents.docIDRunEnd() == segment.maxDoc();
     }

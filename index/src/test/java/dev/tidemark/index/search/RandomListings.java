@@ -38,6 +38,7 @@ final class RandomListings {
     private final double missingRatio;
 
     private long seqNo;
+    private boolean hasVariedArrays;
 
     /** {@code patch} has the changes since the content position of {@code put}. */
     private record Listing(Put put, AttributePatch patch) {}
@@ -74,6 +75,11 @@ final class RandomListings {
                 Settings.DEFAULTS);
     }
 
+    /** Gives later documents 0 to 4 sizes and 0 to 5 of 150 tags. A single size is a scalar, which updates change. */
+    void enableVariedArrays() {
+        hasVariedArrays = true;
+    }
+
     long getSeqNo() {
         return seqNo;
     }
@@ -84,6 +90,13 @@ final class RandomListings {
                         "id" + (random.nextInt(8) == 0 ? values.pickSkewed(idCount) : random.nextInt(idCount)),
                         withArrays))
                 .limit(writeCount)
+                .toList();
+    }
+
+    /** Returns one write for each of the first {@code writeCount} live documents. */
+    List<DocumentRecord> createChanges(int writeCount) {
+        return listingsById.keySet().stream().limit(writeCount).toList().stream()
+                .map(id -> createWrite(id, true))
                 .toList();
     }
 
@@ -111,7 +124,9 @@ final class RandomListings {
     private DocumentRecord createUpdate(Listing current) {
         ObjectNode source = (ObjectNode) Json.MAPPER.readTree(current.put().source());
         boolean outgrows = random.nextInt(40) == 0;
-        if (source.has("price") && random.nextBoolean()) {
+        if (source.path("sizes").isNumber()) {
+            source.put("sizes", outgrows ? random.nextInt(-5, 6) * 1000 : random.nextInt(-12, 12));
+        } else if (source.has("price") && random.nextBoolean()) {
             source.put("price", outgrows ? random.nextInt(-5, 6) * 1e8 : createPrice());
         } else if (source.has("views")) {
             source.put(
@@ -155,6 +170,16 @@ final class RandomListings {
         for (int value = 0; value < (withArrays ? 2 : 1); value++) {
             source.withArrayProperty("tags").add("t" + values.pickSkewed(9));
             source.withArrayProperty("sizes").add(random.nextInt(20) - 10);
+        }
+        if (hasVariedArrays) {
+            source.remove(List.of("tags", "sizes"));
+            random.ints(random.nextInt(6), 0, 150)
+                    .forEach(tag -> source.withArrayProperty("tags").add("t" + tag));
+            random.ints(random.nextInt(5), -10, 10)
+                    .forEach(size -> source.withArrayProperty("sizes").add(size));
+            if (source.path("sizes").size() == 1) {
+                source.set("sizes", source.at("/sizes/0"));
+            }
         }
         Stream.of("description", "brand", "price", "location", "views", "sold")
                 .filter(_ -> random.nextDouble() < missingRatio)

@@ -13,24 +13,35 @@ final class OrdinalCounter implements KeyCounter {
         void convertOrdinals(long[] ordinals, int count) throws IOException;
     }
 
-    private final Column column;
+    /** Adds the first {@code count} {@code docIds} to {@code counts}, at one more than each ordinal. It overwrites {@code buffer}. */
+    interface Source {
+        void addCounts(int[] docIds, int count, long[] buffer, int[] counts);
+    }
+
+    private final Source source;
     private final OrdinalConverter converter;
 
     /** Element 0 is for documents without a value. */
     private final int[] counts;
 
-    OrdinalCounter(Column column, int termCount, OrdinalConverter converter) {
-        this.column = column;
+    OrdinalCounter(Source source, int termCount, OrdinalConverter converter) {
+        this.source = source;
         this.converter = converter;
         counts = new int[termCount + 1];
     }
 
     @Override
     public void countDocuments(int[] docIds, int count, long[] buffer) {
-        column.readValues(docIds, count, -1, buffer);
-        for (int i = 0; i < count; i++) {
-            counts[(int) buffer[i] + 1]++;
-        }
+        source.addCounts(docIds, count, buffer, counts);
+    }
+
+    static Source createSource(Column ordinals) {
+        return (docIds, count, buffer, counts) -> {
+            ordinals.readValues(docIds, count, -1, buffer);
+            for (int i = 0; i < count; i++) {
+                counts[(int) buffer[i] + 1]++;
+            }
+        };
     }
 
     @Override

@@ -93,10 +93,16 @@ final class TermKeys implements KeySource {
                                     && missingKey == null
                                     && termCount > 0
                                     && termCount <= Math.min(MAX_COUNTED_TERM_COUNT, matchCount / 2)
-                            ? new OrdinalCounter(column, termCount, dictionary::convertOrdinals)
+                            ? new OrdinalCounter(
+                                    OrdinalCounter.createSource(column), termCount, dictionary::convertOrdinals)
                             : null;
                 }
             };
+        }
+        long termCount = dictionary.getDocValues().getValueCount();
+        TermBitsReader bits = TermBitsReader.findReader(segment, fieldName, termCount);
+        if (bits != null) {
+            return createBitsKeyReader(bits, (int) termCount, dictionary);
         }
         return (docIds, count, keys) -> {
             for (int row = 0; row < count; row++) {
@@ -105,6 +111,34 @@ final class TermKeys implements KeySource {
                 for (int i = 0; i < valueCount; i++) {
                     keys.addValue(row, reader.values[i]);
                 }
+            }
+        };
+    }
+
+    private KeyReader createBitsKeyReader(TermBitsReader bits, int termCount, Dictionary dictionary) {
+        return new KeyReader() {
+            private final long[] values = new long[termCount];
+
+            @Override
+            public void readKeys(int[] docIds, int count, RowBlock keys) throws IOException {
+                bits.readBlock(docIds, count);
+                for (int row = 0; row < count; row++) {
+                    int valueCount = bits.listOrdinals(row, values);
+                    dictionary.convertOrdinals(values, valueCount);
+                    for (int i = 0; i < valueCount; i++) {
+                        keys.addValue(row, values[i]);
+                    }
+                    if (valueCount == 0 && missingKey != null) {
+                        keys.addValue(row, missingKey);
+                    }
+                }
+            }
+
+            @Override
+            public @Nullable KeyCounter createCounter(long matchCount) {
+                return missingKey == null
+                        ? new OrdinalCounter(bits::addCounts, termCount, dictionary::convertOrdinals)
+                        : null;
             }
         };
     }

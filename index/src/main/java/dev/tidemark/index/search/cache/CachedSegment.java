@@ -2,6 +2,7 @@ package dev.tidemark.index.search.cache;
 
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.DerivedFields;
 import dev.tidemark.index.paths.PathHandle;
 import dev.tidemark.index.paths.PathKey;
 import dev.tidemark.index.paths.PathVersion;
@@ -118,6 +119,11 @@ public final class CachedSegment {
         }
         MemoryReader.DenseValues values = state.findDenseValues(fieldName);
         return values == null ? null : Column.wrapValues(values.values(), values.minimum(), values.maximum(), maxDoc);
+    }
+
+    /** Returns whether the numbers of {@code fieldName} can be in the rows only as {@link DerivedFields}. */
+    public boolean hasNumberArrays(String fieldName) throws IOException {
+        return pathHandle != null && DerivedFields.hasNumberArrays(reader, fieldName);
     }
 
     /**

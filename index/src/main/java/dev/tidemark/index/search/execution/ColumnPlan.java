@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.DerivedFields;
 import dev.tidemark.index.paths.FieldCodec;
 import dev.tidemark.index.paths.PathVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
@@ -8,7 +9,6 @@ import dev.tidemark.query.dsl.ColumnCondition;
 import dev.tidemark.query.dsl.NumericRange;
 import java.io.IOException;
 import java.util.List;
-import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A condition on numbers or points. It is an interval of doc ids if the segment is sorted by the field, else a clause on the packed
  * rows. Without those, it tests the values of a batch, and if few documents match, Lucene's points are a further clause.
+ * Arrays are tested by their {@link ArrayBounds} where those decide.
  */
 final class ColumnPlan extends Plan {
     /** Testing this many documents costs about as much as a binary search in a column or in a copy. */
@@ -69,6 +70,16 @@ final class ColumnPlan extends Plan {
         if (column != null && !column.isMonotonic() && paths != null && codec != null) {
             return createRowMatcher(new ColumnClauses(workspace, condition, paths, codec), column, range, leadCost);
         }
+        ArrayBounds bounds = column == null ? ArrayBounds.findBounds(workspace, segment, condition) : null;
+        NumericRange equivalentRange = bounds == null ? null : bounds.findEquivalentRange();
+        return equivalentRange == null
+                ? createValueMatcher(range, leadCost, column, bounds)
+                : new ColumnPlan(equivalentRange, points, 0).openMatcher(range, leadCost, 0);
+    }
+
+    private @Nullable Matcher createValueMatcher(
+            DocRange range, long leadCost, @Nullable Column column, @Nullable ArrayBounds bounds) throws IOException {
+        CachedSegment segment = range.segment();
         long maxCandidateCount = Math.min(
                 CANDIDATES_PER_RANDOM_READ * leadCost, (range.end() - range.start()) / SCANNED_DOCUMENTS_PER_CANDIDATE);
         long candidateCount = segment.getMaxDoc();
@@ -78,10 +89,15 @@ final class ColumnPlan extends Plan {
             candidateCount = candidates == null ? -1 : candidates.getCost();
         }
         // Its cost puts the test after all postings, and orders it among other such tests.
-        Matcher test = new ColumnMatcher(segment, column, Matcher.COLUMN_TEST_COST + candidateCount);
+        Matcher test = new ColumnMatcher(segment, column, bounds, Matcher.COLUMN_TEST_COST + candidateCount);
         if (candidateCount >= maxCandidateCount) {
-            return ConjunctionMatcher.intersectMatchers(
-                    test, new IntervalMatcher(workspace, range.start(), range.end()));
+            candidates = new IntervalMatcher(workspace, range.start(), range.end());
+            if (bounds != null) {
+                candidates = new ColumnPlan(bounds.createMinimumRange(), null, 0).filterMatcher(candidates, range, 0);
+                candidates = candidates == null
+                        ? null
+                        : new ColumnPlan(bounds.createMaximumRange(), null, 0).filterMatcher(candidates, range, 0);
+            }
         }
         return candidates == null ? null : ConjunctionMatcher.intersectMatchers(candidates, test);
     }
@@ -93,7 +109,7 @@ final class ColumnPlan extends Plan {
         }
         CachedSegment segment = range.segment();
         // Lucene's points would add every updated document to the candidates.
-        Plan plan = segment.getState().hasUpdates(condition.fieldName()) ? null : points;
+        Plan plan = segment.getState().hasUpdates(DerivedFields.getSourceName(condition.fieldName())) ? null : points;
         IOSupplier<@Nullable Matcher> pointsOpener =
                 plan == null ? null : () -> plan.openMatcher(range, segment.getMaxDoc(), 0);
         boolean mayLead = leadCost > MIN_COST_FOR_SEARCH
@@ -109,24 +125,28 @@ final class ColumnPlan extends Plan {
         return tests.exact()
                 ? rows
                 : ConjunctionMatcher.intersectMatchers(
-                        rows, new ColumnMatcher(segment, column, Matcher.COLUMN_TEST_COST));
+                        rows, new ColumnMatcher(segment, column, null, Matcher.COLUMN_TEST_COST));
     }
 
     private final class ColumnMatcher extends Matcher {
         private final CachedSegment segment;
         private final @Nullable Column column;
+        private final @Nullable ArrayBounds bounds;
         private @Nullable SortedNumericDocValues docValues;
 
-        ColumnMatcher(CachedSegment segment, @Nullable Column column, long cost) {
+        ColumnMatcher(CachedSegment segment, @Nullable Column column, @Nullable ArrayBounds bounds, long cost) {
             super(ColumnPlan.this.workspace, cost);
             this.segment = segment;
             this.column = column;
+            this.bounds = bounds;
         }
 
         @Override
         public int retainMatches(int[] docIds, int count) throws IOException {
             if (column == null) {
-                return retainByDocValues(docIds, count);
+                return bounds == null
+                        ? retainByDocValues(docIds, count)
+                        : bounds.retainMatches(workspace, docIds, count, this::hasMatchingValue);
             }
             int retainedCount = workspace.retainRange(column, docIds, count, condition.lowest(), condition.highest());
             if (!(condition instanceof NumericRange)) {
@@ -139,19 +159,23 @@ final class ColumnPlan extends Plan {
         }
 
         private int retainByDocValues(int[] docIds, int count) throws IOException {
-            if (docValues == null) {
-                docValues = DocValues.getSortedNumeric(segment.getReader(), condition.fieldName());
-            }
             int retainedCount = 0;
             for (int i = 0; i < count; i++) {
-                boolean matches = false;
-                for (int left = docValues.advanceExact(docIds[i]) ? docValues.docValueCount() : 0; left > 0; left--) {
-                    matches |= condition.containsValue(docValues.nextValue());
-                }
                 docIds[retainedCount] = docIds[i];
-                retainedCount += matches ? 1 : 0;
+                retainedCount += hasMatchingValue(docIds[i]) ? 1 : 0;
             }
             return retainedCount;
+        }
+
+        private boolean hasMatchingValue(int docId) throws IOException {
+            if (docValues == null) {
+                docValues = DerivedFields.openNumbers(segment.getReader(), condition.fieldName());
+            }
+            boolean matches = false;
+            for (int left = docValues.advanceExact(docId) ? docValues.docValueCount() : 0; left > 0; left--) {
+                matches |= condition.containsValue(docValues.nextValue());
+            }
+            return matches;
         }
     }
 }

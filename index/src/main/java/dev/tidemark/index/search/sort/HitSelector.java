@@ -144,18 +144,19 @@ public final class HitSelector {
     }
 
     /** Returns null unless the hits of {@code segment} can be found in the order of a copy of its rows. */
-    public @Nullable KeyBands findKeyBands(CachedSegment segment) {
+    public @Nullable KeyBands findKeyBands(CachedSegment segment) throws IOException {
         PathVersion paths = segment.findPaths();
         if (!keyed || paths == null || !(keyColumn instanceof SortColumn.Numeric key)) {
             return null;
         }
-        Column column = paths.findColumn(key.field().getName());
+        String columnName = key.resolveColumnName(segment);
+        Column column = paths.findColumn(columnName);
         return column == null
                         || column.isMonotonic()
                         || (!column.isDense() && encodeKey(key.missingValue()) >= getBestKey(column, segment))
                 ? null
                 : new KeyBands(
-                        key, segment, column, paths.findOrderedCopy(key.field().getName()), afterKey, () -> threshold);
+                        key, columnName, segment, column, paths.findOrderedCopy(columnName), afterKey, () -> threshold);
     }
 
     /** The encoding is its own inverse. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyBands {
     private final SortColumn.Numeric sort;
+    private final String columnName;
     private final CachedSegment segment;
     private final Column column;
     private final OrderedCopy.@Nullable Version copy;
@@ -35,12 +36,14 @@ public final class KeyBands {
 
     KeyBands(
             SortColumn.Numeric sort,
+            String columnName,
             CachedSegment segment,
             Column column,
             OrderedCopy.@Nullable Version copy,
             long bestKey,
             LongSupplier threshold) {
         this.sort = sort;
+        this.columnName = columnName;
         this.segment = segment;
         this.column = column;
         this.copy = copy;
@@ -50,7 +53,7 @@ public final class KeyBands {
 
     /** Skips the keys that are too high for any match of {@code lead}. Returns an estimate of the slots whose keys it admits. */
     public double restrictKeys(Matcher lead) {
-        NumericRange range = lead.findRequiredRange(sort.field().getName());
+        NumericRange range = lead.findRequiredRange(columnName);
         bestKey = Math.min(bestKey, convertKey(sort.descending() ? range.highest() : range.lowest()));
         return copy == null
                 ? segment.getMaxDoc()
@@ -70,7 +73,7 @@ public final class KeyBands {
     }
 
     public void addCredit(double savedNanos) {
-        segment.addCredit(new PathKey(PathKey.Kind.ORDERED, sort.field().getName()), (long) savedNanos);
+        segment.addCredit(new PathKey(PathKey.Kind.ORDERED, columnName), (long) savedNanos);
     }
 
     /** Returns the next band, of about {@code slotCount} slots; null without a copy, or if it would reach the copy's end. */
@@ -109,8 +112,7 @@ public final class KeyBands {
     private Query createFilter(long lowestKey, long highestKey) {
         long first = convertKey(lowestKey);
         long second = convertKey(highestKey);
-        return new ColumnQuery(
-                new NumericRange(sort.field().getName(), Math.min(first, second), Math.max(first, second)), false);
+        return new ColumnQuery(new NumericRange(columnName, Math.min(first, second), Math.max(first, second)), false);
     }
 
     /** Converts a key to its value, or a value to its key. */

@@ -1,6 +1,8 @@
 package dev.tidemark.index.search.sort;
 
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.DerivedFields;
+import dev.tidemark.index.paths.PathVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.mapping.NumericMapping;
@@ -202,7 +204,7 @@ public sealed interface SortColumn
     record Numeric(NumericMapping field, boolean descending, Mode mode, long missingValue) implements SortColumn {
         @Override
         public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
-            Column column = Workspace.getCurrent().findColumn(segment, field.getName());
+            Column column = Workspace.getCurrent().findColumn(segment, resolveColumnName(segment));
             if (column != null) {
                 return new ColumnReader(column, missingValue);
             }
@@ -220,6 +222,20 @@ public sealed interface SortColumn
             return (mode == Mode.MIN || mode == Mode.MAX) && !range.containsValue(missingValue)
                     ? new ColumnQuery(range, field.isIndexed() && field.getType() != NumericType.BOOLEAN)
                     : null;
+        }
+
+        /** Returns the field of the rows that has, or would have, the sort values of {@code segment}. */
+        String resolveColumnName(CachedSegment segment) throws IOException {
+            String name = field.getName();
+            PathVersion paths = segment.findPaths();
+            if ((paths != null && paths.findColumn(name) != null) || !segment.hasNumberArrays(name)) {
+                return name;
+            }
+            return switch (mode) {
+                case MIN -> DerivedFields.getMinimumName(name);
+                case MAX -> DerivedFields.getMaximumName(name);
+                case SUM, AVG, MEDIAN -> name;
+            };
         }
 
         private long selectValue(SortedNumericDocValues values) throws IOException {

@@ -1,0 +1,116 @@
+package dev.tidemark.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.index.paths.AccessPathManager;
+import dev.tidemark.index.paths.DerivedFields;
+import dev.tidemark.index.paths.ForcedPaths;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.store.ShardWriter;
+import dev.tidemark.index.view.ShardView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares searches of arrays through {@link DerivedFields} with a plain Lucene index, before and after updates. */
+class ArrayEquivalenceTest {
+    private static final int ID_COUNT = 12_000;
+    private static final int SEARCH_COUNT = Integer.getInteger("searchCount", 80);
+    private static final List<String> DERIVED_NAMES = List.of(
+            DerivedFields.getMinimumName("sizes"),
+            DerivedFields.getMaximumName("sizes"),
+            DerivedFields.getTermBitsName("tags", 0),
+            DerivedFields.getTermBitsName("tags", 1),
+            DerivedFields.getTermBitsName("tags", 2));
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersAsAPlainIndexDoes(boolean expiresTicks, @TempDir Path directory) throws IOException {
+        RandomListings listings = new RandomListings(random, expiresTicks ? 1 : 0);
+        listings.enableVariedArrays();
+        try (ReplicaFixture replica = new ReplicaFixture(
+                directory, listings.layout, new AccessPathManager.Limits(1 << 30, expiresTicks ? 0 : 1 << 30, 1))) {
+            List<String> names = Stream.concat(DERIVED_NAMES.stream(), Stream.of("brand", "views"))
+                    .toList();
+            ForcedPaths.forcePaths(replica.paths, ReplicaFixture.SHARD.indexId(), names, _ -> true);
+            replica.applyRecords(listings.createWrites(ID_COUNT, 1_000_000, true), ShardWriter.Mode.BACKFILL);
+            try (ShardView earlier = replica.openView();
+                    ShardView earlierReference = listings.openReferenceView()) {
+                replica.paths.runMaintenance();
+                assertDerivedColumns(replica, earlier);
+                replica.applyRecords(listings.createChanges(3000), ShardWriter.Mode.LIVE);
+                try (ShardView later = replica.openView();
+                        ShardView laterReference = listings.openReferenceView()) {
+                    replica.paths.runMaintenance();
+                    assertDerivedColumns(replica, later);
+                    for (int i = 0; i < SEARCH_COUNT; i++) {
+                        String body = createSearch();
+                        new ExhaustiveSearch(body, List.of(i % 3 == 0 ? earlierReference : laterReference))
+                                .checkResponse(
+                                        RandomShards.executeSearch(
+                                                body,
+                                                List.of(i % 3 == 0 ? earlier : later),
+                                                replica.cache,
+                                                replica.aggregationCache),
+                                        "search " + i);
+                    }
+                }
+            }
+            assertThat(replica.failures).isEmpty();
+        }
+    }
+
+    private static void assertDerivedColumns(ReplicaFixture replica, ShardView view) {
+        CachedSegment segment = RandomShards.listSegments(List.of(view), replica.cache)
+                .getFirst()
+                .data();
+        assertThat(DERIVED_NAMES).allMatch(name -> segment.findColumn(name) != null);
+    }
+
+    private String createSearch() {
+        String sort = "{'sizes': {'order': '%s', 'mode': '%s', 'missing': %s}}"
+                .formatted(
+                        pickText("asc", "desc"),
+                        pickText("min", "max", "avg"),
+                        pickText("'_last'", "'_last'", "'_first'", "3"));
+        String aggregation = pickText(
+                "",
+                "",
+                "'a': {'terms': {'field': 'tags', 'size': 200}}",
+                "'a': {'terms': {'field': 'tags', 'missing': 't7'}}",
+                "'a': {'terms': {'field': 'brand'}, 'aggs': {'b': {'terms': {'field': 'tags'}}}}",
+                "'a': {'terms': {'field': 'tags'}, 'aggs': {'b': {'terms': {'field': 'tags'}}}}");
+        return """
+                {'query': {'bool': {'filter': [%s, %s], 'must_not': [%s]}}, 'sort': [%s], 'size': %s,
+                 'track_total_hits': %s, 'aggs': {%s}}""".formatted(
+                        createFilter(),
+                        pickText("{'match_all': {}}", createFilter()),
+                        pickText("", "", createFilter()),
+                        pickText(sort, sort, "'views'"),
+                        pickText("0", "5", "50"),
+                        pickText("true", "false", "100"),
+                        aggregation);
+    }
+
+    private String createFilter() {
+        int size = random.nextInt(8) == 0 ? random.nextInt(-5, 6) * 1000 : random.nextInt(-12, 12);
+        return pickText(
+                "{'range': {'sizes': {'gte': %d}}}".formatted(size),
+                "{'range': {'sizes': {'lte': %d}}}".formatted(size),
+                "{'range': {'sizes': {'gte': %d, 'lte': %d}}}".formatted(size, size + random.nextInt(6)),
+                "{'terms': {'sizes': [%d, %d]}}".formatted(size, random.nextInt(-12, 12)),
+                "{'exists': {'field': '%s'}}".formatted(pickText("sizes", "tags", "brand", "views")),
+                "{'term': {'brand': 'b%d'}}".formatted(random.nextInt(3)));
+    }
+
+    private String pickText(String... texts) {
+        return texts[random.nextInt(texts.length)];
+    }
+}
