@@ -22,7 +22,7 @@ import org.apache.lucene.util.hnsw.NeighborQueue;
 
 /**
  * Recall and CPU time of {@code knn} in one shard, beside Lucene's default HNSW format in one merged segment. Arguments: the number of
- * vectors, and the directory of Lucene's index. If that is absent, the run only builds it. It needs the test class path of {@code gateway}.
+ * vectors, and the directory of Lucene's index, or "-" for none. If that is absent, the run only builds it. See run.sh.
  */
 public class VectorBenchmark {
     static final int DIMENSION = 256;
@@ -124,35 +124,111 @@ public class VectorBenchmark {
         return queues;
     }
 
-    /** Sums all Java threads, so it omits the compiler and the garbage collector. */
-    static long readCpuNanos() {
+    /** Sums the threads that parse, execute and render a search. */
+    static long readSearchCpuNanos() {
         var threads = ManagementFactory.getThreadMXBean();
-        return Arrays.stream(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
+        return Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
+                .filter(thread -> thread != null && thread.getThreadName().matches("main|.*search.*"))
+                .mapToLong(thread -> threads.getThreadCpuTime(thread.getThreadId()))
+                .sum();
     }
 
-    static double measureEngine(String label, Engine engine, float[][] queries, NeighborQueue[][] truth, int limit) throws Exception {
-        long foundCount = 0;
-        long startNanos = readCpuNanos();
-        for (int query = 0; query < QUERY_COUNT; query++) {
-            List<Integer> ids = engine.searchIds(queries[query], PRICE_LIMITS[limit]);
-            foundCount += IntStream.of(truth[query][limit].nodes()).filter(ids::contains).count();
+    static final class Totals {
+        long searchCount;
+        long foundCount;
+        long cpuNanos;
+
+        void addSearches(Engine engine, int limit, int firstQuery, int queryCount) throws Exception {
+            List<List<Integer>> results = new ArrayList<>();
+            long startNanos = readSearchCpuNanos();
+            for (int query = firstQuery; query < firstQuery + queryCount; query++) {
+                results.add(engine.searchIds(queries[query], PRICE_LIMITS[limit]));
+            }
+            cpuNanos += readSearchCpuNanos() - startNanos;
+            for (int i = 0; i < queryCount; i++) {
+                foundCount += IntStream.of(truth[firstQuery + i][limit].nodes()).filter(results.get(i)::contains).count();
+            }
+            searchCount += queryCount;
         }
-        double recall = (double) foundCount / QUERY_COUNT / NEIGHBOR_COUNT;
-        System.out.printf(" | %s %.3f %.0f us", label, recall, (readCpuNanos() - startNanos) / 1e3 / QUERY_COUNT);
-        return recall;
+
+        double getRecall() {
+            return (double) foundCount / searchCount / NEIGHBOR_COUNT;
+        }
+
+        @Override
+        public String toString() {
+            return "%.3f %.2f ms".formatted(getRecall(), cpuNanos / 1e6 / searchCount);
+        }
+    }
+
+    static float[][] queries;
+    static NeighborQueue[][] truth;
+    static long seqNo;
+
+    /** Returns Lucene with the narrowest beam that reaches a recall of 0.95. */
+    static Engine tuneLucene(IndexSearcher lucene, int limit) throws Exception {
+        for (int beamWidth = NEIGHBOR_COUNT; ; beamWidth += beamWidth / 4) {
+            int candidateCount = beamWidth;
+            Engine engine = (query, priceLimit) -> Arrays.stream(lucene.search(
+                            new KnnFloatVectorQuery("embedding", query, candidateCount,
+                                    priceLimit == PRICE_COUNT ? null : LongField.newRangeQuery("price", 0, priceLimit - 1)),
+                            NEIGHBOR_COUNT).scoreDocs).map(hit -> hit.doc).toList();
+            Totals totals = new Totals();
+            totals.addSearches(engine, limit, 0, QUERY_COUNT);
+            if (totals.getRecall() >= 0.95) {
+                System.out.print(beamWidth + " ");
+                return engine;
+            }
+        }
+    }
+
+    /** Alternates the engines and filters for {@code seconds}. Only Tidemark gets the writes, which rewrite documents unchanged. */
+    static void measurePhase(SearchFixture fixture, Engine tidemark, List<Engine> baselines, int vectorCount, int putsPerSecond, int seconds)
+            throws Exception {
+        Totals[][] totals = new Totals[PRICE_LIMITS.length][];
+        Arrays.setAll(totals, _ -> new Totals[] {new Totals(), new Totals()});
+        SplittableRandom random = new SplittableRandom(seqNo);
+        long startNanos = System.nanoTime();
+        long tickCount = 0;
+        for (int query = 0; System.nanoTime() - startNanos < seconds * 1e9; query = (query + 20) % QUERY_COUNT) {
+            for (int limit = 0; limit < PRICE_LIMITS.length; limit++) {
+                for (long dueCount = (System.nanoTime() - startNanos) / 100_000_000; putsPerSecond > 0 && tickCount < dueCount; tickCount++) {
+                    fixture.advanceWatermark(random.ints(putsPerSecond / 10, 0, vectorCount).mapToObj(id -> createPut(id, ++seqNo)).toList());
+                }
+                // Each filter has other queries, whose data the previous filter has not loaded into the processor's caches.
+                int firstQuery = (query + 20 * limit) % QUERY_COUNT;
+                totals[limit][0].addSearches(tidemark, limit, firstQuery, 20);
+                if (!baselines.isEmpty()) {
+                    totals[limit][1].addSearches(baselines.get(limit), limit, firstQuery, 20);
+                }
+            }
+        }
+        System.out.printf("%.0f puts/s, %d searches each, segments %s%n", tickCount * putsPerSecond / 10 / ((System.nanoTime() - startNanos) / 1e9),
+                totals[0][0].searchCount, fixture.listSegments().stream().map(segment -> segment.maxDoc() / 1000 + "k").toList());
+        for (int limit = 0; limit < PRICE_LIMITS.length; limit++) {
+            System.out.printf("%5.1f%% | %s | %s%n", 100.0 * PRICE_LIMITS[limit] / PRICE_COUNT, totals[limit][0], totals[limit][1]);
+        }
     }
 
     public static void main(String[] arguments) throws Exception {
         int vectorCount = Integer.parseInt(arguments[0]);
-        Path path = Path.of(arguments[1]);
-        if (!Files.exists(path)) {
+        Path path = arguments[1].equals("-") ? null : Path.of(arguments[1]);
+        if (path != null && !Files.exists(path)) {
             buildLuceneIndex(vectorCount, path);
             return;
         }
-        float[][] queries = IntStream.range(0, QUERY_COUNT).mapToObj(i -> createVector(-1 - i)).toArray(float[][]::new);
-        NeighborQueue[][] truth = findTrueNeighbors(vectorCount, queries);
-        IndexSearcher lucene = new IndexSearcher(DirectoryReader.open(FSDirectory.open(path)));
-        lucene.setQueryCache(null);
+        queries = IntStream.range(0, QUERY_COUNT).mapToObj(i -> createVector(-1 - i)).toArray(float[][]::new);
+        truth = findTrueNeighbors(vectorCount, queries);
+        List<Engine> baselines = new ArrayList<>();
+        if (path != null) {
+            IndexSearcher lucene = new IndexSearcher(DirectoryReader.open(FSDirectory.open(path)));
+            lucene.setQueryCache(null);
+            System.out.print("Lucene's beams: ");
+            for (int limit = 0; limit < PRICE_LIMITS.length; limit++) {
+                baselines.add(tuneLucene(lucene, limit));
+            }
+        }
+        seqNo = vectorCount;
         try (SearchFixture fixture = new SearchFixture(
                 "{'settings': {'number_of_shards': 1}, 'mappings': {'properties': {'price': {'type': 'long'},"
                         + " 'embedding': {'type': 'knn_vector', 'dimension': 256}}}}",
@@ -168,37 +244,21 @@ public class VectorBenchmark {
                                     + "}}}}")
                     .findValuesAsString("_id").stream().map(Integer::valueOf).toList();
             var pendingBuilds = fixture.metrics.get("tidemark.search.vectors.pending.builds").gauge();
-            long seqNo = vectorCount;
-            SplittableRandom random = new SplittableRandom(1);
-            for (int round = 0; round < Integer.getInteger("rounds", 6); round++) {
-                // Rewriting documents unchanged adds deletions and a memory segment, and keeps the true neighbors.
-                List<DocumentRecord> writes = new ArrayList<>();
-                while (writes.size() < 1000) {
-                    writes.add(createPut(random.nextInt(vectorCount), ++seqNo));
-                }
-                fixture.advanceWatermark(writes);
-                long startNanos = System.nanoTime();
-                tidemark.searchIds(queries[0], PRICE_COUNT);
-                System.out.printf("first search %d ms; ", (System.nanoTime() - startNanos) / 1_000_000);
-                while (pendingBuilds.value() > 0) {
-                    tidemark.searchIds(queries[random.nextInt(QUERY_COUNT)], PRICE_LIMITS[0]);
-                }
-                System.out.printf("builds %.0f s; segments %s%n", (System.nanoTime() - startNanos) / 1e9,
-                        fixture.listSegments().stream().map(LeafReader::maxDoc).toList());
-                for (int limit = 0; limit < PRICE_LIMITS.length; limit++) {
-                    System.out.printf("%5.1f%%", 100.0 * PRICE_LIMITS[limit] / PRICE_COUNT);
-                    measureEngine("Tidemark", tidemark, queries, truth, limit);
-                    for (int beamWidth : new int[] {24, 32, 48, 64, 100, 200}) {
-                        Engine baseline = (query, priceLimit) -> Arrays.stream(lucene.search(
-                                        new KnnFloatVectorQuery("embedding", query, beamWidth,
-                                                priceLimit == PRICE_COUNT ? null : LongField.newRangeQuery("price", 0, priceLimit - 1)),
-                                        NEIGHBOR_COUNT).scoreDocs).map(hit -> hit.doc).toList();
-                        if (measureEngine("Lucene@" + beamWidth, baseline, queries, truth, limit) >= 0.95) {
-                            break;
-                        }
-                    }
-                    System.out.println();
-                }
+            // These ticks flush the end of the load.
+            for (int i = 0; i < 110; i++) {
+                fixture.advanceWatermark(List.of(createPut(i, ++seqNo)));
+                Thread.sleep(100);
+            }
+            long startNanos = System.nanoTime();
+            tidemark.searchIds(queries[0], PRICE_COUNT);
+            System.out.printf("%nfirst search %d ms; ", (System.nanoTime() - startNanos) / 1_000_000);
+            for (int i = 0; pendingBuilds.value() > 0; i++) {
+                tidemark.searchIds(queries[i % QUERY_COUNT], PRICE_LIMITS[i % 3]);
+                Thread.sleep(10);
+            }
+            System.out.printf("builds %.0f s%n", (System.nanoTime() - startNanos) / 1e9);
+            for (String phase : System.getProperty("phases", "0:10,0:10,3000:30").split(",")) {
+                measurePhase(fixture, tidemark, baselines, vectorCount, Integer.parseInt(phase.split(":")[0]), Integer.parseInt(phase.split(":")[1]));
             }
         }
         System.exit(0);

@@ -26,8 +26,7 @@ class VectorRecallTest {
     private static final double[][] CITIES = {{52.52, 13.40}, {40.71, -74.01}, {-33.87, 151.21}};
 
     /** Both functions take an id. Those of queries follow those of the documents. */
-    record Distribution(
-            String name, String space, IntFunction<float[]> documents, IntFunction<float[]> queries) {
+    record Distribution(String name, String space, IntFunction<float[]> documents, IntFunction<float[]> queries) {
         Distribution(String name, String space, IntFunction<float[]> vectors) {
             this(name, space, vectors, vectors);
         }

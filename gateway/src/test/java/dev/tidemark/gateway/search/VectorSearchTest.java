@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.record.AttributePatch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.record.ExternalVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.lucene.index.LeafReader;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +163,40 @@ class VectorSearchTest {
             awaitBuilds(fixture);
             assertRecall(fixture, space, 8, 0.98);
             assertThat(fixture.verifiedShards).as("failed builds").isEmpty();
+        }
+    }
+
+    @Test
+    void filtersByAChangedPriceWithoutIndexingTheVectorAgain() throws IOException {
+        try (SearchFixture fixture = createFixture("l2", 3000)) {
+            String query =
+                    "{'query': {'knn': {'embedding': {'vector': %s, 'k': 1, 'filter': {'range': {'price': {'gte': 1000}}}}}}}"
+                            .formatted(createVector(0));
+            assertThat(fixture.executeSearch(query).findValuesAsString("_id")).isEmpty();
+            awaitBuilds(fixture);
+            List<Integer> segmentSizes =
+                    fixture.listSegments().stream().map(LeafReader::maxDoc).toList();
+            Put put = fixture.findDocument("0");
+            byte[] source = new String(put.source(), UTF_8)
+                    .replaceFirst("\\d+}", "5000}")
+                    .getBytes(UTF_8);
+            seqNo++;
+            fixture.advanceWatermark(List.of(new DocumentRecord.Update(
+                    seqNo,
+                    1,
+                    put.id(),
+                    seqNo,
+                    ExternalVersion.ofLastWrite(seqNo),
+                    put.contentSeqNo(),
+                    AttributePatch.derivePatch(put.source(), source))));
+
+            assertThat(fixture.executeSearch(query).findValuesAsString("_id")).containsExactly("0");
+            assertThat(fixture.listSegments()).map(LeafReader::maxDoc).isEqualTo(segmentSizes);
+            assertThat(fixture.metrics
+                            .get("tidemark.search.vectors.scanned.rows")
+                            .functionCounter()
+                            .count())
+                    .isEqualTo(1);
         }
     }
 

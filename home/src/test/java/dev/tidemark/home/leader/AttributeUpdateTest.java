@@ -36,7 +36,8 @@ class AttributeUpdateTest {
               'state':{'type':'keyword'},'sold':{'type':'boolean'},'point':{'type':'geo_point'},
               'stats':{'properties':{'likes':{'type':'integer','ignore_malformed':true}}},
               'year':{'type':'short','fields':{'text':{'type':'keyword'}}},'weight':{'type':'long','doc_values':false},
-              'width':{'type':'long','copy_to':'size'},'size':{'type':'long'}}}}""";
+              'width':{'type':'long','copy_to':'size'},'size':{'type':'long'},
+              'embedding':{'type':'knn_vector','dimension':2}}}}""";
 
     private SimulatedHome home = new SimulatedHome(1, Map.of("limits.max_document_bytes", "1kb"));
     private long indexId;
@@ -54,6 +55,8 @@ class AttributeUpdateTest {
             {'edited':'2026-01-01'}       | {'edited':'2026-01-02'}        | [edited[0]="2026-01-02"]
             {'stats':{'likes':1}}         | {'stats':{'likes':2}}          | [stats.likes[0]=2]
             {'unmapped':'a'}              | {'unmapped':'é'}               | [unmapped[0]="é"]
+            {'embedding':[1,2],'price':1} | {'embedding':[1,2],'price':2}  | [price[2]=2]
+            {'embedding':[1,2],'price':1} | {'embedding':[1,3],'price':1}  | put
             {'stats':{'likes':1}}         | {'stats':{'likes':'many'}}     | put
             {'price':1}                   | {'price':''}                   | put
             {'price':1,'state':'a'}       | {'price':2,'state':'b'}        | put
