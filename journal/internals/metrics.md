@@ -31,7 +31,7 @@ The names omit the prefix `tidemark_`.
 | | `search_aggregation_cache_hits_total` | index nodes | Segments whose [aggregation results](search.md#aggregation-results) were reused. |
 | | `search_paths_bytes`, `search_paths_limit_bytes` | index nodes | The memory that [access paths](../../docs/search.md#search-cache) have reserved, and its limit. |
 | | `search_paths_incomplete_segments` | index nodes | Segments that lack a path that would pay. If it stays above 0, raise `search.postings_cache_ratio`. |
-| | `search_vectors_bytes`, `search_vectors_pending_builds`, `search_vectors_graph_searches_total` | index nodes | The memory of [quantized vectors and graphs](../../docs/vectors.md#graphs-and-memory), their unfinished builds, and the segment searches that a graph has answered. |
+| | `search_vectors_bytes`, `search_vectors_pending_builds`, `search_vectors_scanned_rows_total` | index nodes | The memory of [partitioned vectors](../../docs/vectors.md#recall-and-memory), their unfinished builds, and the vectors that searches have scanned. |
 | | `search_paths_builds_total`, `search_paths_evictions_total` | index nodes | Builds of paths, and the paths that were removed to make room. |
 | | `search_reader_distance_ticks` | index nodes | For a sample of searches, the later ticks whose writes they had to undo in the paths. A mean over 2 makes searches slower, and means that another replica holds back the read point. |
 | | `search_queue_size`, `search_queue_delay_seconds`, `search_rejected_total` | index nodes | Searches that wait for a thread, their wait, and those refused. |

@@ -99,4 +99,4 @@ index node, one `CpuScheduler` runs everything else, in these classes:
 | `background` | Everything for a generation that neither serves nor is kept for a rollback | Yields likewise, and sleeps while a search has been queued for 10 ms. It keeps an eighth of the cores, or half while a step of its live records has taken over 200 ms. Its merges of 512 MB or more wait for its live records. |
 
 Yielding is cooperative, so all of these threads have normal priority, and running tasks change their class at a cutover. A lasting
-search overload slows a rebuild, and does not stop it.
+search overload slows a rebuild, and does not stop it. While searches queue, the minimum shares above are 1/32 for the first two minutes.

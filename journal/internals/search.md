@@ -55,7 +55,7 @@ watermark, so they never change an answer, and also serve queries that never rep
 | New segments | A flush, merge, peer copy or rebuild builds the index's paths before the segment is searched, from free memory only. |
 | After a restart | The node has stored its estimates. It builds the rows before it serves, and the copies in the background. |
 | Points in time | One shares the current paths for up to 512 ticks with writes. After that it shares only the fields without updates, and gets its own paths if its searches pay for them. They are freed after a minute without a search. |
-| No paths | A field without doc values, or with an array in some document of the segment. A segment under 4,096 documents gets no copies. |
+| No paths | A field without doc values. Of an array, the rows hold only the minimum and maximum of numbers, or the bits of up to 504 keywords. A segment under 4,096 documents gets no copies. |
 
 Searches read the paths at random, and take less CPU if `/sys/kernel/mm/transparent_hugepage/enabled` is `madvise` or `always`.
 
