@@ -53,3 +53,14 @@ No request failed in these runs, and the final comparison of every listing found
 
 2027-01-09. **Question:** do writes resume within 3 s at the full rate, and what does the layout cost there? Five log nodes and three regions at that rate do not fit on 32 cores.
 The smallest cluster has 5 log nodes of 8 cores, 9 nodes of 4 cores with the other roles, and 3 generators of 4; 88 cores.
+
+**Answer, for `6503ccb2`: yes.** The cluster had 99 cores in the end. Home is 80 ms from the second region, the third is 130 ms from both, and each link has 200 Mbit/s. Each row is one run at 30,000 writes/s, with three shards and one copy.
+No request failed, and no check found a violation; the last run compared every listing with what had been saved.
+
+| run | longest time without a saved write, s | acknowledgement p50, maximum, ms | lag in the third region: p50, p99.9, maximum, ms |
+| --- | --- | --- | --- |
+| Steady, with the writers at home, 40 s | 0.05 | 100, 352 | 222, 541, 582 |
+| `move-home` to the second region, and back | 0.97 | 174, 1,532 | 249, 1,557, 1,638; 1,712 in the second |
+| Home is cut off, and loses power 7 s later; the writers are in the second region | **1.68** | 153, 1,991 | 266, 1,909, 2,032 |
+
+A home-only log acknowledges in [17 ms](marketplace-peak.md), so the layout adds one round trip to the second region. Its WAN bytes were not measured here, since `/_replication` does not count Raft's.

@@ -143,3 +143,16 @@ Those set the failover times, and were left. The target of 0.05 is missed.
 
 2027-01-09. **Question:** does the lag's p99.9 with 200 nodes stay within 1.25 times that of a small region, and what does an idle node cost? 203 processes saturated one machine, so only separate machines can answer it.
 The smallest cluster has one region: 3 log nodes, 3 relays and a generator of 8 cores, 2 gateways of 4, and 192 index nodes of 1 core. The baseline uses 16 of those, with one copy of the same 16 shards.
+
+**Answer, for `3c121561`: the tail holds, the median and the idle cost do not.** Each column is one run of 60 s with a million listings, 15,000 writes/s and 100 searches/s, without a WAN. No request failed, and no check found a violation.
+
+| | 24 nodes, 1 copy | 200 nodes, 12 copies |
+| --- | --- | --- |
+| Lag p50, p99.9, ms | 106, 541 | 143, 354 |
+| The apply stage, p50, ms | 21 | 53 |
+| Idle cores of an index node | 0.06 and 0.13, on two nodes | 0.08 to 0.31, about 0.15 |
+| Idle cores of a relay; a gateway; a log node | 0.45; 0.11; 0.26 to 0.67 | 1.9; 0.26 to 0.59; 0.30 to 0.59 |
+
+- The baseline's tail is high because a shard's only copy, on one core, delays the read point whenever it flushes. With 12 copies the read point need not wait for a slow one, by inference. The ratio of 0.65 therefore flatters.
+- Idle CPU is that of the whole machine, with its tunnel. A relay's grows by about 0.008 cores per index node, for reports, polls and frames.
+- The small cluster stood idle for 19 minutes between its run and the next command, which wasted 24 core-hours.
