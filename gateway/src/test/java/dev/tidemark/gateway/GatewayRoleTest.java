@@ -129,16 +129,40 @@ class GatewayRoleTest implements HomeClient, RegionReader {
 
     @Test
     void isReadyOnceItReachesAnIndexNodeEvenIfTheRegionIsStale() throws IOException {
-        connection.sendText(RawConnection.formatHead("GET /_ready", 0));
-        assertThat(connection.readResponse().status()).isEqualTo(503);
+        assertThat(fetchReadinessStatus()).isEqualTo(503);
 
         replicas = Map.of("a", List.of());
         lagMs = 600_000;
-        // The gateway closes a connection after a request without a key.
+        assertThat(fetchReadinessStatus()).isEqualTo(200);
+    }
+
+    @Test
+    void isReadyOnlyAfterItsOwnReplicasAndRolesHaveRecoveredOnce() throws IOException {
+        Generation generation = new Generation(
+                1, 1, GENERATION.layout(), Generation.Source.HOME, Map.of("eu", List.of(List.of("a", "eu-1"))));
+        catalog =
+                CATALOG.withIndexes(List.of(new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null)));
+        replicas = Map.of("a", reportReplica(5), "eu-1", List.of());
+        assertThat(fetchReadinessStatus()).as("without its replica").isEqualTo(503);
+
+        replicas = Map.of("a", reportReplica(5), "eu-1", reportReplica(5));
+        unavailableNodes = List.of("eu-1");
+        assertThat(fetchReadinessStatus()).as("while its relay recovers").isEqualTo(503);
+
+        unavailableNodes = List.of("b");
+        assertThat(fetchReadinessStatus()).isEqualTo(200);
+
+        replicas = Map.of("a", reportReplica(5), "eu-1", List.of());
+        assertThat(fetchReadinessStatus()).as("after it has recovered once").isEqualTo(200);
+    }
+
+    /** The gateway closes a connection after a request without a key. */
+    private int fetchReadinessStatus() throws IOException {
+        connection.sendText(RawConnection.formatHead("GET /_ready?cache_key=1", 0));
+        int status = connection.readResponse().status();
         connection.close();
         connection = new RawConnection(gateway.getPort());
-        connection.sendText(RawConnection.formatHead("GET /_ready", 0));
-        assertThat(connection.readResponse().status()).isEqualTo(200);
+        return status;
     }
 
     @AfterEach

@@ -8,7 +8,6 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -36,7 +35,6 @@ public final class HealthRoutes {
     private static final long MAX_GREEN_LAG_MS = 3_000;
 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final Set<String> PARAMETERS =
             Route.addParameters(HomeCalls.TIMEOUT_PARAMETERS, "wait_for_status", "level");
     private static final ShardHealth NO_SHARDS = new ShardHealth(0, 0, 0, 0, 0);
@@ -78,28 +76,9 @@ public final class HealthRoutes {
 
     public List<Route> listRoutes() {
         return List.of(
-                Route.of("GET|HEAD " + Route.READINESS_PATH, Access.READ, Set.of(), _ -> getReadiness()),
+                new ReadinessRoute(context, reader, waiter).createRoute(),
                 Route.of("GET /_cluster/health", Access.READ, PARAMETERS, this::getHealth),
                 Route.of("GET /_cluster/health/{index}", Access.READ, PARAMETERS, this::getHealth));
-    }
-
-    /** A stale region and a red index are the same for every gateway, so neither takes this one out of a load balancer. */
-    private CompletableFuture<RestResponse> getReadiness() {
-        String nodeName = context.node().name();
-        boolean isServing = context.isInRegion(nodeName)
-                && context.getTopology().getState(nodeName) != NodeState.DRAINED
-                && reader.findRegionStatus()
-                        .filter(status -> !status.replicas().isEmpty())
-                        .isPresent();
-        CompletableFuture<Boolean> ready = isServing
-                ? limitProbe(waiter.fetchReadPoint().handle((_, failure) -> failure == null))
-                : CompletableFuture.completedFuture(false);
-        return ready.thenApply(isReady -> RestResponse.ofJson(isReady ? 200 : 503, Json.MAPPER.createObjectNode()));
-    }
-
-    /** Returns false unless {@code probe} ends within {@link #PROBE_TIMEOUT}. */
-    private CompletableFuture<Boolean> limitProbe(CompletableFuture<Boolean> probe) {
-        return probe.applyToEither(context.loop().createDelay(PROBE_TIMEOUT).thenApply(_ -> false), result -> result);
     }
 
     private CompletableFuture<RestResponse> getHealth(RestRequest request) {
@@ -132,7 +111,7 @@ public final class HealthRoutes {
         ShardHealth shards = ShardHealth.countReplicas(indexes, status);
         CompletableFuture<Boolean> available = shards.isAvailable()
                 ? CompletableFuture.completedFuture(true)
-                : limitProbe(reader.probeShards(indexName));
+                : waiter.limitProbe(reader.probeShards(indexName));
         return available.thenApply(answered ->
                 assessReplicas(point, status, indexes, answered ? shards.withAllShardsAvailable() : shards));
     }

@@ -15,6 +15,7 @@ import io.netty.util.AsciiString;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class AccessControl {
     private static final Logger LOGGER = LoggerFactory.getLogger(AccessControl.class);
     private static final String ERROR_TYPE = "security_exception";
+    private static final Pattern READINESS_TARGET = Pattern.compile(Pattern.quote(Route.READINESS_PATH) + "/?(\\?.*)?");
     private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
     private static final AsciiString FETCH_DESTINATION = AsciiString.cached("sec-fetch-dest");
 
@@ -88,9 +90,9 @@ final class AccessControl {
         return role;
     }
 
-    /** Returns whether {@code request} needs no key. The whole target is compared, so no other route can match it. */
+    /** Returns whether {@code request} needs no key. The whole undecoded path is compared, so no other route can match it. */
     static boolean isPublic(HttpRequest request) {
-        return request.uri().equals(Route.READINESS_PATH)
+        return READINESS_TARGET.matcher(request.uri()).matches()
                 && (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD))
                 && HttpUtil.getContentLength(request, 0L) == 0
                 && !HttpUtil.isTransferEncodingChunked(request);

@@ -125,6 +125,11 @@ public final class RegionWaiter {
                 .isPresent();
     }
 
+    /** Returns false unless {@code probe} ends within {@link #MAX_ATTEMPT_TIMEOUT}. */
+    public CompletableFuture<Boolean> limitProbe(CompletableFuture<Boolean> probe) {
+        return probe.applyToEither(loop.createDelay(MAX_ATTEMPT_TIMEOUT).thenApply(_ -> false), result -> result);
+    }
+
     /** Repeats {@code probe} until its value meets {@code condition} or the time is up, and returns its last outcome. */
     public <T> CompletableFuture<T> pollUntil(
             Supplier<CompletableFuture<T>> probe, Predicate<T> condition, Duration timeout) {

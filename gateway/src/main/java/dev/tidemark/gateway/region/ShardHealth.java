@@ -30,14 +30,7 @@ public record ShardHealth(
         int currentCount = 0;
         int reportedCount = 0;
         int placedCount = 0;
-        // A replica that has moved answers until its new holders do.
-        Set<ShardId> answeringShards = status.replicas().values().stream()
-                .flatMap(List::stream)
-                .filter(replica -> replica.heldTicks().contains(status.point())
-                        || (replica.getNewestHeldSeqNo() < status.point().seqNo()
-                                && isNearPoint(replica, status, MAX_REPORT_DELAY_TICKS)))
-                .map(ReplicaStatus::shard)
-                .collect(Collectors.toSet());
+        Set<ShardId> answeringShards = findAnsweringShards(status);
         for (IndexMetadata index : indexes) {
             Generation generation = index.getActiveGeneration(status.region());
             for (ShardId shard : index.listShards(generation)) {
@@ -61,6 +54,43 @@ public record ShardHealth(
                 currentCount,
                 reportedCount - currentCount,
                 placedCount - reportedCount);
+    }
+
+    /**
+     * Returns whether a replica of {@code indexes} on {@code node} cannot answer at the read point. A failed or backfilling
+     * replica counts only while another one answers, because a lost shard can stay lost for as long as home is unreachable.
+     */
+    public static boolean hasAwaitedReplica(String node, List<IndexMetadata> indexes, RegionStatus status) {
+        Set<ShardId> answeringShards = findAnsweringShards(status);
+        Set<ShardId> settledShards = status.replicas().getOrDefault(node, List.of()).stream()
+                .filter(replica -> isAnswering(replica, status)
+                        || (replica.getState() != ReplicaStatus.State.FOLLOWING
+                                && !answeringShards.contains(replica.shard())))
+                .map(ReplicaStatus::shard)
+                .collect(Collectors.toSet());
+        return indexes.stream().anyMatch(index -> {
+            Generation generation = index.getActiveGeneration(status.region());
+            return index.listShards(generation).stream()
+                    .anyMatch(shard -> !settledShards.contains(shard)
+                            && generation
+                                    .listReplicaNodes(status.region(), shard.shardNumber())
+                                    .contains(node));
+        });
+    }
+
+    /** Includes replicas that have moved, which answer until their new holders do. */
+    private static Set<ShardId> findAnsweringShards(RegionStatus status) {
+        return status.replicas().values().stream()
+                .flatMap(List::stream)
+                .filter(replica -> isAnswering(replica, status))
+                .map(ReplicaStatus::shard)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isAnswering(ReplicaStatus replica, RegionStatus status) {
+        return replica.heldTicks().contains(status.point())
+                || (replica.getNewestHeldSeqNo() < status.point().seqNo()
+                        && isNearPoint(replica, status, MAX_REPORT_DELAY_TICKS));
     }
 
     /** A {@code tickInterval} below 1 ms, such as 0, counts as 1 ms. */

@@ -249,7 +249,15 @@ class HttpSecurityTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GET /_ready, 200", "POST /_ready, 401", "GET /_ready?filter_path=a, 401", "GET /_ready/../_read, 401"})
+    @CsvSource({
+        "GET /_ready, 200",
+        "POST /_ready, 401",
+        "GET /_ready?filter_path=a, 200",
+        "GET /_ready/, 200",
+        "GET /_ready_x?a, 401",
+        "GET /_read?/_ready, 401",
+        "GET /_ready/../_read, 401"
+    })
     void needsNoKeyOnlyForTheReadinessProbe(String requestLine, int expectedStatus) throws IOException {
         startSecureServer();
 

@@ -51,6 +51,30 @@ class ShardHealthTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "STREAMING, 100, true, false",
+        "STREAMING, 50, true, true",
+        "STREAMING, 50, false, true",
+        "BACKFILLING, 50, true, true",
+        "BACKFILLING, 50, false, false",
+        "BACKFILLING_GAP, 100, true, false",
+        "FAILED, 50, true, true",
+        "FAILED, 50, false, false"
+    })
+    void awaitsAReplicaThatCannotAnswerUnlessItsShardIsLost(
+            ReplicaStatus.Phase phase, int tickNumber, boolean hasAnsweringPeer, boolean expected) {
+        Tick tick = new Tick(10L * tickNumber, tickNumber, 1);
+        RegionStatus status = createStatus(Map.of(
+                "first",
+                List.of(new ReplicaStatus(new ShardId(1, 1, 0), phase, List.of(tick), tick.seqNo(), 0, 0, 0, 0, null)),
+                "second",
+                hasAnsweringPeer ? createReplicas(POINT) : List.of()));
+
+        assertThat(ShardHealth.hasAwaitedReplica("first", createIndexes("first second"), status))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"100, 30", "0, 3000"})
     void countsTheTicksOfADuration(int tickIntervalMillis, int expectedCount) {
         assertThat(ShardHealth.countTicks(3_000, Duration.ofMillis(tickIntervalMillis)))
