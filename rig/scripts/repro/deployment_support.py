@@ -107,10 +107,11 @@ class SecureDeployment:
         root = self.directory / node
         return ["--config", root / "etc/cluster.yaml", "--name", node, "--data-dir", root / "data"]
 
-    def start_node(self, node: str, *options: str) -> None:
+    def start_node(self, node: str, *options: str, launcher: tuple = ()) -> None:
+        program = self.directory / node / "opt/bin/tidemark"
         with open(self.directory / f"{node}.log", "a") as log_file:
             self.processes[node] = subprocess.Popen(
-                [self.directory / node / "opt/bin/tidemark", "node", *self.list_node_options(node), *options],
+                [*launcher, program, "node", *self.list_node_options(node), *options],
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=subprocess.STDOUT,

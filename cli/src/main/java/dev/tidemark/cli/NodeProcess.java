@@ -9,12 +9,14 @@ import dev.tidemark.core.runtime.HeapPressure;
 import dev.tidemark.core.settings.KnownSettings;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,17 +64,8 @@ public final class NodeProcess {
             if (forceRecovery) {
                 values.put(RecoveryOverride.FORCE_RECOVERY.key(), "true");
             }
-            try {
-                values.put(
-                        AckMarkerDirectory.PATH.key(),
-                        AckMarkerDirectory.createDirectory(config.clusterId(), spec.name())
-                                .toString());
-            } catch (IOException e) {
-                LOGGER.warn(
-                        "Node [{}] has no acknowledgement marker, so each restart needs every log node or relay: {}",
-                        spec.name(),
-                        e.toString());
-            }
+            prepareMarkerDirectory(config.clusterId(), spec.name(), entry.getValue())
+                    .ifPresent(directory -> values.put(AckMarkerDirectory.PATH.key(), directory.toString()));
             Node node = new Node();
             node.start(
                     new ClusterConfig(config.clusterId(), config.topology(), new Settings(values)),
@@ -82,6 +75,28 @@ public final class NodeProcess {
         }
         nodes.forEach(node -> Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown")));
         Thread.currentThread().join();
+    }
+
+    private static Optional<Path> prepareMarkerDirectory(String clusterId, String nodeName, Path dataDirectory) {
+        try {
+            boolean isNew = Files.notExists(AckMarkerDirectory.resolvePath(clusterId, nodeName));
+            Path directory = AckMarkerDirectory.createDirectory(clusterId, nodeName);
+            String[] dataFileNames = dataDirectory.toFile().list();
+            if (isNew && dataFileNames != null && dataFileNames.length > 0) {
+                LOGGER.warn(
+                        "Node [{}] has lost its acknowledgement marker, so its recovery may need every log node or relay."
+                                + " That is expected after a reboot. In a container, mount a tmpfs directory of the host at"
+                                + " /dev/shm; see docs/deployment.md.",
+                        nodeName);
+            }
+            return Optional.of(directory);
+        } catch (IOException e) {
+            LOGGER.warn(
+                    "Node [{}] has no acknowledgement marker, so each restart needs every log node or relay: {}",
+                    nodeName,
+                    e.toString());
+            return Optional.empty();
+        }
     }
 
     /** After a bug, the state in memory cannot be trusted. A restart recovers from the disk and the peers. */

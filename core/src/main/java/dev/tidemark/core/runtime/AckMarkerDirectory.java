@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class AckMarkerDirectory {
     public static final Setting<String> PATH = new Setting<>("ack_marker_directory", "", text -> text);
 
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+    private static final Path MOUNT_TABLE = Path.of("/proc/self/mountinfo");
 
     private AckMarkerDirectory() {}
 
@@ -33,7 +35,8 @@ public final class AckMarkerDirectory {
 
     /** Creates the directory if necessary. Throws if there is no shared memory, or if another user could change it. */
     public static Path createDirectory(String clusterId, String nodeName) throws IOException {
-        if (!Files.getFileStore(SHARED_MEMORY).type().equals("tmpfs")) {
+        long device = (Long) Files.getAttribute(SHARED_MEMORY, "unix:dev");
+        if (!isTmpfs(device, Files.readAllLines(MOUNT_TABLE, StandardCharsets.ISO_8859_1))) {
             throw new IOException(SHARED_MEMORY + " is not a tmpfs");
         }
         Set<PosixFilePermission> ownerOnly = PosixFilePermissions.fromString("rwx------");
@@ -46,6 +49,16 @@ public final class AckMarkerDirectory {
             throw new IOException(path + " is not private to the user of this process");
         }
         return path;
+    }
+
+    /**
+     * Finds the mount by {@code device}, a Linux {@code dev_t}. {@link Files#getFileStore} takes the first mount at a path, and so
+     * reports a container's own tmpfs for a disk that is mounted over it.
+     */
+    static boolean isTmpfs(long device, List<String> mountInfoLines) {
+        String deviceNumbers = ((device >> 8) & 0xfff) + ":" + ((device & 0xff) | ((device >> 12) & 0xfff00));
+        return mountInfoLines.stream()
+                .anyMatch(line -> line.split(" ", 4)[2].equals(deviceNumbers) && line.contains(" - tmpfs "));
     }
 
     /** Returns null if the node has no acknowledgement marker directory. */

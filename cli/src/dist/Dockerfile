@@ -1,0 +1,6 @@
+# In the unpacked tarball: docker build -f config/Dockerfile -t tidemark:0.4.0 .
+FROM eclipse-temurin:25-jdk
+COPY bin /opt/tidemark/bin
+COPY lib /opt/tidemark/lib
+USER 10001:10001
+ENTRYPOINT ["/opt/tidemark/bin/tidemark"]
