@@ -10,6 +10,7 @@
   <description>Wires roles into a process; the commands</description>
 
   <properties>
+    <it.excluded.groups>latency,connectors</it.excluded.groups>
     <it.fork.count>0.125C</it.fork.count>
     <it.latency.fork.count>0.0625C</it.latency.fork.count>
   </properties>
@@ -111,7 +112,7 @@
               <goal>verify</goal>
             </goals>
             <configuration>
-              <excludedGroups>latency</excludedGroups>
+              <excludedGroups>${it.excluded.groups}</excludedGroups>
               <forkCount>${it.fork.count}</forkCount>
             </configuration>
           </execution>
@@ -170,6 +171,13 @@
   </build>
 
   <profiles>
+    <!-- Adds the tests with Flink, Hibernate Search and PostgreSQL, which take minutes. -->
+    <profile>
+      <id>connectors</id>
+      <properties>
+        <it.excluded.groups>latency</it.excluded.groups>
+      </properties>
+    </profile>
     <!-- Builds the tarball. It comes after the package phase, which bin/tidemark runs at every change of the sources. -->
     <profile>
       <id>dist</id>

@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.rig.local.LocalClusterSpec;
 import java.io.IOException;
@@ -11,13 +12,17 @@ import java.time.Duration;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.opensearch.client.opensearch.OpenSearchClient;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.TransportOptions;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 import org.opensearch.client.transport.httpclient5.ResponseException;
+import tools.jackson.databind.JsonNode;
 
 /** Runs copies of the client examples with their documented commands, against two regions that are 250 ms apart. */
 class ClientExamplesIT {
@@ -48,7 +53,7 @@ class ClientExamplesIT {
         String maven = Programs.locateOrSkip("mvn");
         copyExample("java", "pom.xml", "src/main/java/ReadYourWrite.java");
 
-        assertThat(runCommand(maven, "-B", "-q", "compile", "exec:java", "-Dexec.args=" + homeUrl + " " + distantUrl))
+        assertThat(runMainClass(maven, homeUrl + " " + distantUrl))
                 .contains("Found Listing[title=Oak table, price=70]");
     }
 
@@ -57,7 +62,7 @@ class ClientExamplesIT {
         String maven = Programs.locateOrSkip("mvn");
         copyExample("high-level-client", "pom.xml", "src/main/java/CatalogFeed.java");
 
-        assertThat(runCommand(maven, "-B", "-q", "compile", "exec:java", "-Dexec.args=" + homeUrl))
+        assertThat(runMainClass(maven, homeUrl))
                 .contains(
                         "Alias of [feed-example-1], mappings of [feed-example-1]",
                         "Statuses: 201 200 201 201",
@@ -95,6 +100,85 @@ class ClientExamplesIT {
         assertThat(runCommand(node, "read-your-write.js", distantUrl, homeUrl))
                 .as("a second run, which writes through the distant region")
                 .contains("Saved 1000 chairs, and counted 1000", "in us-east");
+    }
+
+    @Tag("connectors")
+    @Test
+    void flinkSinkNamesTheSettingThatAPriceEditNeeds() throws Exception {
+        String maven = Programs.locateOrSkip("mvn");
+        copyExample("flink", "pom.xml", "src/main/java/FlinkFeed.java");
+        cluster.createIndex("flink-default", "{}");
+
+        assertThatThrownBy(() -> runMainClass(maven, homeUrl + " flink-default 8"))
+                .hasMessageContaining("document_deleted_exception")
+                .hasMessageContaining("[allow_recreate: always]");
+    }
+
+    @Tag("connectors")
+    @ParameterizedTest
+    @ValueSource(ints = {8, 100_000})
+    void flinkSinkAppliesEditsSalesAndRelistings(int listingCount) throws Exception {
+        String maven = Programs.locateOrSkip("mvn");
+        copyExample("flink", "pom.xml", "src/main/java/FlinkFeed.java");
+        String index = "flink-" + listingCount;
+        cluster.createIndex(index, """
+                {"settings": {"allow_recreate": "always"},
+                 "mappings": {"properties": {"id": {"type": "long"}, "price": {"type": "integer"}}}}""");
+
+        System.out.println(runMainClass(maven, homeUrl + " " + index + " " + listingCount));
+
+        cluster.execute("us-west", "POST", "/" + index + "/_refresh", "");
+        JsonNode buckets = cluster.execute("us-west", "POST", "/" + index + "/_search", """
+                        {"aggs": {"prices": {"terms": {"field": "price", "order": {"_key": "asc"}}}}}""")
+                .requiredAt("/aggregations/prices/buckets");
+        assertThat(buckets)
+                .extracting(bucket -> bucket.get("key") + " x " + bucket.get("doc_count"))
+                .containsExactly("30 x " + listingCount / 4, "40 x " + listingCount / 4, "50 x " + listingCount / 4);
+    }
+
+    @Tag("connectors")
+    @ParameterizedTest
+    @ValueSource(ints = {10, 20_000})
+    void hibernateSearchIndexesSearchesAndRestarts(int listingCount) throws Exception {
+        String maven = Programs.locateOrSkip("mvn");
+        copyExample(
+                "hibernate-search",
+                "pom.xml",
+                "src/main/java/HibernateShop.java",
+                "src/main/resources/index-settings.json");
+
+        String output = runMainClass(maven, homeUrl + " " + listingCount);
+
+        System.out.println(output);
+        assertThat(output).contains("Inserted: " + listingCount + " hits, prices [11, 12, 13]");
+        String finalState = ": %d hits, prices [5, 13, 14], brands {odd=%d, even=%d}"
+                .formatted(listingCount - 1, listingCount / 2, listingCount / 2 - 1);
+        assertThat(output)
+                .contains(
+                        "Repriced, sold and relisted" + finalState,
+                        "Reindexed" + finalState,
+                        "Restarted with create-or-validate" + finalState,
+                        "Restarted with create-or-update" + finalState);
+    }
+
+    @Tag("connectors")
+    @ParameterizedTest
+    @ValueSource(ints = {8, 100_000})
+    void postgresqlOutboxCoversSalesRelistingsAndReplays(int listingCount) throws Exception {
+        String script = EXAMPLES_DIRECTORY
+                .resolve("postgresql/test.sh")
+                .toAbsolutePath()
+                .toString();
+
+        String output = runCommand(
+                Programs.locateOrSkip("pg_virtualenv"), "-t", script, homeUrl, Integer.toString(listingCount));
+
+        System.out.println(output);
+        assertThat(output).containsPattern("Replayed everything: \\d+ changes, " + listingCount * 3 / 4 + " documents");
+    }
+
+    private String runMainClass(String maven, String arguments) throws IOException, InterruptedException {
+        return runCommand(maven, "-B", "-q", "compile", "exec:java", "-Dexec.args=" + arguments);
     }
 
     private void copyExample(String example, String... files) throws IOException {

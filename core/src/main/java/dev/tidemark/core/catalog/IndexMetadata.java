@@ -1,9 +1,12 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param aliases further names of the index, sorted
  * @param restoreSeqNo the catalog record that last restored it after a deletion, or 0
  * @param writtenPaths everything, unless the index was created under cluster version 0.4
+ * @param writeFlagsByAlias the {@code is_write_index} of the aliases that were given one
  */
 public record IndexMetadata(
         long id,
@@ -29,14 +33,17 @@ public record IndexMetadata(
         List<String> aliases,
         ChangePositions changes,
         long restoreSeqNo,
-        WrittenPaths writtenPaths) {
+        WrittenPaths writtenPaths,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Boolean> writeFlagsByAlias) {
     public IndexMetadata {
         // A catalog of format version 2 lacks the component.
         aliases = Objects.requireNonNullElse(aliases, List.of());
         // A catalog of release 0.2.0 lacks the component.
         changes = Objects.requireNonNullElse(changes, ChangePositions.NONE);
-        // A catalog of release 0.3.0 lacks the component.
+        // A catalog of release 0.3.0 lacks these components.
         writtenPaths = Objects.requireNonNullElse(writtenPaths, WrittenPaths.ALL);
+        writeFlagsByAlias =
+                writeFlagsByAlias == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(writeFlagsByAlias));
     }
 
     /** Describes a new index. To change an existing one, use {@link #withGenerations}, which keeps its aliases. */
@@ -46,7 +53,17 @@ public record IndexMetadata(
             List<Generation> generations,
             Map<String, Integer> activeGenerations,
             @Nullable Rebuild rebuild) {
-        this(id, name, generations, activeGenerations, rebuild, List.of(), ChangePositions.NONE, 0, WrittenPaths.ALL);
+        this(
+                id,
+                name,
+                generations,
+                activeGenerations,
+                rebuild,
+                List.of(),
+                ChangePositions.NONE,
+                0,
+                WrittenPaths.ALL,
+                Map.of());
     }
 
     public IndexMetadata withGenerations(
@@ -60,13 +77,16 @@ public record IndexMetadata(
                 aliases,
                 changes,
                 restoreSeqNo,
-                writtenPaths);
+                writtenPaths,
+                writeFlagsByAlias);
     }
 
     /** Returns this index with the aliases of the catalog at {@code seqNo}. */
-    public IndexMetadata withAliases(List<String> newAliases, long seqNo) {
+    public IndexMetadata withAliases(List<String> newAliases, Map<String, Boolean> newWriteFlags, long seqNo) {
         List<String> changedAliases = Stream.concat(aliases.stream(), newAliases.stream())
-                .filter(alias -> aliases.contains(alias) != newAliases.contains(alias))
+                .filter(alias -> aliases.contains(alias) != newAliases.contains(alias)
+                        || !Objects.equals(writeFlagsByAlias.get(alias), newWriteFlags.get(alias)))
+                .distinct()
                 .toList();
         return new IndexMetadata(
                 id,
@@ -77,12 +97,22 @@ public record IndexMetadata(
                 newAliases,
                 changes.recordAliases(changedAliases, seqNo),
                 restoreSeqNo,
-                writtenPaths);
+                writtenPaths,
+                newWriteFlags);
     }
 
     public IndexMetadata withChanges(ChangePositions newChanges) {
         return new IndexMetadata(
-                id, name, generations, activeGenerations, rebuild, aliases, newChanges, restoreSeqNo, writtenPaths);
+                id,
+                name,
+                generations,
+                activeGenerations,
+                rebuild,
+                aliases,
+                newChanges,
+                restoreSeqNo,
+                writtenPaths,
+                writeFlagsByAlias);
     }
 
     /** Returns this index as the catalog at {@code seqNo} restores it. The restore counts as a write. */
@@ -96,12 +126,22 @@ public record IndexMetadata(
                 aliases,
                 changes.withWriteSeqNoBound(0),
                 seqNo,
-                writtenPaths);
+                writtenPaths,
+                writeFlagsByAlias);
     }
 
     public IndexMetadata withWrittenPaths(WrittenPaths newPaths) {
         return new IndexMetadata(
-                id, name, generations, activeGenerations, rebuild, aliases, changes, restoreSeqNo, newPaths);
+                id,
+                name,
+                generations,
+                activeGenerations,
+                rebuild,
+                aliases,
+                changes,
+                restoreSeqNo,
+                newPaths,
+                writeFlagsByAlias);
     }
 
     /** Returns the position since which the index has existed without interruption: that of its creation or its last restore. */

@@ -10,12 +10,15 @@ import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
 import dev.tidemark.protocol.home.UpdateAliasesRequest.Action;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,10 +67,29 @@ final class AliasRoutes {
                 signature,
                 Access.ADMIN,
                 Route.addParameters(TIMEOUT_PARAMETERS, HomeCalls.MAX_SEQ_NO_PARAMETER),
-                request -> home.callOnce(request, new UpdateAliasesRequest(parser.apply(request)))
+                request -> sendActions(request, parser.apply(request))
                         .thenCompose(changed -> indexes.awaitCatalog(request, changed, home.getTimeout(request)))
                         .thenApply(visible -> RestResponse.ofJson(
                                 200, Json.MAPPER.createObjectNode().put("acknowledged", visible))));
+    }
+
+    private CompletableFuture<CatalogResponse> sendActions(RestRequest request, List<Action> actions) {
+        UpdateAliasesRequest change = new UpdateAliasesRequest(actions);
+        return actions.stream().anyMatch(Action::refusesWrites)
+                ? home.callOnceAfterCheck(
+                        request, change, catalog -> UpdateAliasesRequest.checkSupported(actions, catalog))
+                : home.callOnce(request, change);
+    }
+
+    /** Returns the {@code aliases} object that describes those of {@code index}. */
+    static ObjectNode renderAliases(IndexMetadata index, List<String> aliases) {
+        ObjectNode descriptions = Json.MAPPER.createObjectNode();
+        for (String alias : aliases) {
+            ObjectNode description = descriptions.putObject(alias);
+            Optional.ofNullable(index.writeFlagsByAlias().get(alias))
+                    .ifPresent(writeFlag -> description.put(Action.WRITE_FLAG_KEY, writeFlag));
+        }
+        return descriptions;
     }
 
     private static List<Action> parseActions(RestRequest request) {
@@ -115,7 +137,7 @@ final class AliasRoutes {
                     .toList();
             aliases.forEach(missingNames::remove);
             if (expression == null || !aliases.isEmpty()) {
-                aliases.forEach(body.putObject(index.name()).putObject("aliases")::putObject);
+                body.putObject(index.name()).set("aliases", renderAliases(index, aliases));
             }
         }
         if (missingNames.isEmpty()) {

@@ -1,8 +1,6 @@
 package dev.tidemark.gateway.admin;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.core.Wildcards;
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.gateway.http.RestRequest;
@@ -12,14 +10,13 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.gateway.region.IndexExpression;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.ShardHealth;
 import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.protocol.access.Access;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ArrayNode;
@@ -50,7 +47,7 @@ public final class CatRoutes {
 
     private CompletableFuture<RestResponse> listIndexes(RestRequest request) {
         CatTable format = CatTable.parseFormat(request, COLUMNS);
-        String pattern = Objects.requireNonNullElse(request.findPathVariable("{pattern}"), "*");
+        IndexExpression expression = IndexExpression.parseRequest(request, "{pattern}");
         return reader.read(protocol.parseDemand(request), _ -> CompletableFuture.completedFuture(true))
                 .thenCompose(result -> {
                     ReadPoint point = result.point();
@@ -58,7 +55,7 @@ public final class CatRoutes {
                         return CompletableFuture.completedFuture(
                                 ReadProtocol.addHeaders(RestResponse.ofError(failure.error()), point, 0));
                     }
-                    List<IndexMetadata> indexes = selectIndexes(point.catalog(), pattern);
+                    List<IndexMetadata> indexes = expression.selectIndexes(point.catalog());
                     // The indexes are counted one after the other, so that many do not fill the search queues.
                     CompletableFuture<ArrayNode> table =
                             CompletableFuture.completedFuture(Json.MAPPER.createArrayNode());
@@ -68,16 +65,6 @@ public final class CatRoutes {
                     }
                     return table.thenApply(format::formatRows);
                 });
-    }
-
-    /** Returns the matches of {@code pattern} by name. Without a wildcard, throws status 404 if there is none. */
-    static List<IndexMetadata> selectIndexes(Catalog catalog, String pattern) {
-        return pattern.contains("*")
-                ? catalog.indexes().stream()
-                        .filter(index -> Wildcards.matchesWildcard(pattern, index.name()))
-                        .sorted(Comparator.comparing(IndexMetadata::name))
-                        .toList()
-                : List.of(catalog.getIndex(pattern));
     }
 
     private CompletableFuture<ObjectNode> describeIndex(IndexMetadata index, String region) {

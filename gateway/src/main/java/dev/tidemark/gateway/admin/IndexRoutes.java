@@ -14,6 +14,7 @@ import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.gateway.region.IndexExpression;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.mapping.Layouts;
@@ -34,13 +35,17 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that create, describe, refresh and delete indexes. */
 public final class IndexRoutes {
-    /** These parameters select among several indexes or set how long the cluster state is awaited, so they have no effect. */
-    private static final Set<String> IGNORED_PARAMETERS = Route.addParameters(
-            TIMEOUT_PARAMETERS, "expand_wildcards", "allow_no_indices", "ignore_throttled", "local");
+    /** These parameters select among several indexes, or set how long the cluster state is awaited. A request for one index ignores them. */
+    private static final Set<String> COMMON_PARAMETERS = Route.addParameters(
+            TIMEOUT_PARAMETERS,
+            "ignore_unavailable",
+            "expand_wildcards",
+            "allow_no_indices",
+            "ignore_throttled",
+            "local");
 
     /** Clients send them with their default value, false, which is the only one supported. */
-    private static final List<String> DISABLED_PARAMETERS =
-            List.of("ignore_unavailable", "flat_settings", "include_defaults");
+    private static final List<String> DISABLED_PARAMETERS = List.of("flat_settings", "include_defaults");
 
     /** Describes the indexes that a request names, as {@code region} serves them. */
     interface CatalogRenderer {
@@ -82,7 +87,7 @@ public final class IndexRoutes {
                 Route.of(
                         "DELETE /{index}",
                         Access.ADMIN,
-                        Route.addParameters(IGNORED_PARAMETERS, "ignore_unavailable", HomeCalls.MAX_SEQ_NO_PARAMETER),
+                        Route.addParameters(COMMON_PARAMETERS, HomeCalls.MAX_SEQ_NO_PARAMETER),
                         this::deleteIndex),
                 createDescribeRoute("GET|HEAD /{index}", "aliases", "mappings", "settings"),
                 createCatalogRoute(
@@ -107,6 +112,13 @@ public final class IndexRoutes {
             routes.add(createDescribeRoute("GET " + prefix + "_settings", "settings"));
             routes.add(createRoute("POST|GET " + prefix + "_refresh", Access.READ, Set.of(), this::refreshIndexes)
                     .withExclusiveExecution());
+            // Saved writes are already durable, and every shard merges whenever its policy finds a merge due.
+            for (String operation : List.of("_flush", "_forcemerge")) {
+                routes.add(createCatalogRoute(
+                        "POST " + prefix + operation,
+                        Access.WRITE,
+                        (_, region, indexes) -> describeShardCounts(region, indexes)));
+            }
         }
         // A request may define analysis components, which only an administrator may make a node run.
         routes.add(createCatalogRoute(
@@ -114,7 +126,7 @@ public final class IndexRoutes {
                         Access.ADMIN,
                         (request, region, indexes) -> AnalyzeOperation.analyzeTexts(
                                 request,
-                                Schema.of(indexes.getFirst()
+                                Schema.of(getOnlyIndex(request, indexes)
                                         .getActiveGeneration(region)
                                         .layout())))
                 .withBody());
@@ -127,9 +139,14 @@ public final class IndexRoutes {
         return routes;
     }
 
+    private static IndexMetadata getOnlyIndex(RestRequest request, List<IndexMetadata> selectedIndexes) {
+        String indexName = request.getIndexName();
+        return selectedIndexes.stream().findFirst().orElseThrow(() -> ApiException.indexNotFound(indexName));
+    }
+
     private static Route createRoute(String signature, Access access, Set<String> parameters, Route.Handler handler) {
         Set<String> accepted = new HashSet<>(parameters);
-        accepted.addAll(IGNORED_PARAMETERS);
+        accepted.addAll(COMMON_PARAMETERS);
         accepted.addAll(DISABLED_PARAMETERS);
         return Route.of(signature, access, accepted, request -> {
             for (String name : DISABLED_PARAMETERS) {
@@ -195,8 +212,8 @@ public final class IndexRoutes {
             for (IndexMetadata index : indexes) {
                 Layout layout = index.getActiveGeneration(region).layout();
                 ObjectNode description = body.putObject(index.name());
-                index.aliases().forEach(description.putObject("aliases")::putObject);
                 description
+                        .set("aliases", AliasRoutes.renderAliases(index, index.aliases()))
                         .set("mappings", Layouts.renderMappings(layout))
                         .set("settings", Layouts.renderSettings(layout))
                         .retain(sections);
@@ -224,18 +241,18 @@ public final class IndexRoutes {
     /** Reads the catalog at this region's read point, so it also works while home is unreachable. */
     Route createCatalogRoute(String signature, Access access, CatalogRenderer renderer) {
         return createRoute(signature, access, FRESHNESS_PARAMETERS, request -> {
-            String indexName = request.findIndexName();
+            IndexExpression expression = IndexExpression.parseRequest(request, "{index}");
             return request.cancelOnDisconnect(reader.read(
                             protocol.parseDemand(request),
-                            session -> CompletableFuture.completedFuture(
-                                    RegionWaiter.selectIndexes(session.getCatalog(), indexName))))
+                            session ->
+                                    CompletableFuture.completedFuture(expression.selectIndexes(session.getCatalog()))))
                     .thenApplyAsync(result -> describeIndexes(result, request, renderer), workers);
         });
     }
 
     private static RestResponse describeIndexes(
             ReadResult<List<IndexMetadata>> result, RestRequest request, CatalogRenderer renderer) {
-        String indexName = request.findIndexName();
+        String indexName = request.findPathVariable("{index}");
         ReadPoint point = result.point();
         RestResponse response = switch (result) {
             case ReadResult.Failure<List<IndexMetadata>> failure -> RestResponse.ofError(failure.error());
@@ -255,18 +272,19 @@ public final class IndexRoutes {
         return home.callIdempotent(request, new RefreshRequest())
                 .thenCompose(commit -> request.cancelOnDisconnect(waiter.awaitSearchable(
                         indexName, commit.seqNo(), commit.history().getLastEpochId(), timeout)))
-                .thenApply(point -> {
-                    int shardCount = RegionWaiter.selectIndexes(point.catalog(), indexName).stream()
-                            .mapToInt(index -> index.getActiveGeneration(point.region())
-                                    .layout()
-                                    .shardCount())
-                            .sum();
-                    ObjectNode body = Json.MAPPER.createObjectNode();
-                    body.putObject("_shards")
-                            .put("total", shardCount)
-                            .put("successful", shardCount)
-                            .put("failed", 0);
-                    return RestResponse.ofJson(200, body);
-                });
+                .thenApply(point ->
+                        describeShardCounts(point.region(), RegionWaiter.selectIndexes(point.catalog(), indexName)));
+    }
+
+    private static RestResponse describeShardCounts(String region, List<IndexMetadata> indexes) {
+        int shardCount = indexes.stream()
+                .mapToInt(index -> index.getActiveGeneration(region).layout().shardCount())
+                .sum();
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        body.putObject("_shards")
+                .put("total", shardCount)
+                .put("successful", shardCount)
+                .put("failed", 0);
+        return RestResponse.ofJson(200, body);
     }
 }

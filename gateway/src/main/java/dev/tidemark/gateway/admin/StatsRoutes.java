@@ -10,6 +10,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.region.IndexExpression;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.protocol.shard.ShardStatsRequest;
@@ -159,12 +160,12 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
     }
 
     private CompletableFuture<List<Replica>> fetchReplicas(RestRequest request) {
-        String pattern = Objects.requireNonNullElse(request.findPathVariable("{pattern}"), "*");
+        IndexExpression expression = IndexExpression.parseRequest(request, "{pattern}");
         return waiter.fetchReadPoint()
                 .thenComposeAsync(
                         point -> {
                             List<Replica> placed = new ArrayList<>();
-                            for (IndexMetadata index : CatRoutes.selectIndexes(point.catalog(), pattern)) {
+                            for (IndexMetadata index : expression.selectIndexes(point.catalog())) {
                                 Generation generation = index.getActiveGeneration(point.region());
                                 for (ShardId shard : index.listShards(generation)) {
                                     generation

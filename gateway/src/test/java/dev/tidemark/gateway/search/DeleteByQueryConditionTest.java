@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,7 @@ class DeleteByQueryConditionTest {
         index = new SmallIndex(
                 "{'mappings': {'properties': {'title': {'type': 'text'}}}}",
                 Collections.nCopies(DOCUMENT_COUNT, "{'title': 'Lamp'}"));
-        index.fixture.updateIndex(items -> items.withAliases(List.of("staging"), 2));
+        index.fixture.updateIndex(items -> items.withAliases(List.of("staging"), Map.of(), 2));
         server = new SearchServer(index.fixture, directory);
     }
 
@@ -56,8 +57,8 @@ class DeleteByQueryConditionTest {
         Catalog catalog = server.homeCatalog;
         IndexMetadata items = catalog.getIndex("items");
         IndexMetadata drafts = new IndexMetadata(3, "drafts", items.generations(), items.activeGenerations(), null);
-        server.homeCatalog =
-                catalog.withIndexes(List.of(items.withAliases(List.of(), 4), drafts.withAliases(items.aliases(), 4)));
+        server.homeCatalog = catalog.withIndexes(
+                List.of(items.withAliases(List.of(), Map.of(), 4), drafts.withAliases(items.aliases(), Map.of(), 4)));
     }
 
     private void switchOtherRegion(String definition) {

@@ -2,6 +2,7 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
 import java.util.ArrayList;
@@ -24,14 +25,22 @@ public final class AliasEditor {
     /** Returns the catalog at {@code seqNo}, or {@code catalog} itself if nothing changes. */
     public static Catalog applyActions(Catalog catalog, long seqNo, List<UpdateAliasesRequest.Action> actions) {
         UpdateAliasesRequest.checkLimits(actions);
+        UpdateAliasesRequest.checkSupported(actions, catalog);
         Map<Long, Set<String>> aliasesByIndexId = new HashMap<>();
         Function<IndexMetadata, Set<String>> aliases =
                 index -> aliasesByIndexId.computeIfAbsent(index.id(), _ -> new TreeSet<>(index.aliases()));
+        Map<Long, Map<String, Boolean>> writeFlagsByIndexId = new HashMap<>();
+        Function<IndexMetadata, Map<String, Boolean>> writeFlags =
+                index -> writeFlagsByIndexId.computeIfAbsent(index.id(), _ -> new HashMap<>(index.writeFlagsByAlias()));
         List<String> missingAliases = new ArrayList<>();
         for (UpdateAliasesRequest.Action action : actions) {
             if (action.addition()) {
                 IndexNames.checkName(action.alias());
-                aliases.apply(catalog.getConcreteIndex(action.indexName())).add(action.alias());
+                IndexMetadata index = catalog.getConcreteIndex(action.indexName());
+                aliases.apply(index).add(action.alias());
+                if (catalog.supports(ClusterVersion.V0_4)) {
+                    writeFlags.apply(index).compute(action.alias(), (_, _) -> action.writeFlag());
+                }
             } else {
                 Optional<IndexMetadata> index = action.indexName().equals("*")
                         ? catalog.findIndex(action.alias())
@@ -42,6 +51,8 @@ public final class AliasEditor {
                 }
                 if (index.isEmpty() || !aliases.apply(index.get()).remove(action.alias())) {
                     missingAliases.add(action.alias());
+                } else {
+                    writeFlags.apply(index.get()).remove(action.alias());
                 }
             }
         }
@@ -50,7 +61,7 @@ public final class AliasEditor {
             throw new ApiException(404, "aliases_not_found_exception", "aliases " + missingAliases + " missing");
         }
         List<IndexMetadata> indexes = catalog.indexes().stream()
-                .map(index -> index.withAliases(List.copyOf(aliases.apply(index)), seqNo))
+                .map(index -> index.withAliases(List.copyOf(aliases.apply(index)), writeFlags.apply(index), seqNo))
                 .toList();
         checkAliases(indexes);
         return indexes.equals(catalog.indexes())

@@ -28,7 +28,7 @@ public record DeletedIndexEditor(CatalogEditor editor) {
         List<Generation> unplacedGenerations = index.generations().stream()
                 .map(generation -> generation.withPlacements(Map.of()))
                 .toList();
-        IndexMetadata retained = index.withAliases(List.of(), editor.seqNo())
+        IndexMetadata retained = index.withAliases(List.of(), Map.of(), editor.seqNo())
                 .withGenerations(unplacedGenerations, index.activeGenerations(), index.rebuild());
         DeletedIndex deleted =
                 new DeletedIndex(retained, index.getHighestGenerationNumber(), nowMillis, retentionMillis, 0);

@@ -1,10 +1,12 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiError;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import java.util.Map;
@@ -52,12 +54,21 @@ public final class WriteSchema {
         return maxIdBytes;
     }
 
-    /** Throws status 404 for an unknown index. */
+    /** Throws status 404 for an unknown index, and 400 for an alias that refuses writes. */
     IndexRules getIndexRules(String indexName) {
         IndexRules rules = rulesByIndexName.get(indexName);
         return rules != null
                 ? rules
                 : rulesByIndexName.computeIfAbsent(
-                        indexName, _ -> new IndexRules(catalog.getIndex(indexName), settings));
+                        indexName, _ -> new IndexRules(getWritableIndex(indexName), settings));
+    }
+
+    private IndexMetadata getWritableIndex(String indexName) {
+        IndexMetadata index = catalog.getIndex(indexName);
+        if (!index.writeFlagsByAlias().getOrDefault(indexName, true)) {
+            throw ApiException.illegalArgument(
+                    "no write index is defined for alias [" + indexName + "], which has [is_write_index: false]");
+        }
+        return index;
     }
 }

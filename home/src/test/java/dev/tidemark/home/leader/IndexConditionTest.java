@@ -18,6 +18,7 @@ import dev.tidemark.protocol.home.UpdateAliasesRequest;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -68,6 +69,21 @@ class IndexConditionTest {
         List<WriteResult> results = home.awaitResponse(response).results();
         assertThat(results.getLast().getHttpStatus()).isEqualTo(412);
         assertThat(results).allMatch(result -> result.seqNo() < moveSeqNo);
+    }
+
+    @Test
+    void refusesWritesThroughAnAliasOnlyWhileItsWriteFlagIsFalse() {
+        WriteRequest write = new WriteRequest(
+                List.of(new WriteOperation(WriteOperation.Type.DELETE, ALIAS, "1", new byte[0], null)));
+        for (Boolean writeFlag : Arrays.asList(false, true, false, null)) {
+            Catalog changed = home.call(new UpdateAliasesRequest(
+                            List.of(new UpdateAliasesRequest.Action(true, INDEX_NAME, ALIAS, writeFlag))))
+                    .catalog();
+
+            assertThat(changed.getIndex(ALIAS).writeFlagsByAlias().get(ALIAS)).isEqualTo(writeFlag);
+            assertThat(home.call(write).results().getFirst().getHttpStatus())
+                    .isEqualTo(Boolean.FALSE.equals(writeFlag) ? 400 : 404);
+        }
     }
 
     @Test

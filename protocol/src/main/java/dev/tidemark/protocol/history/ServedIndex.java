@@ -1,10 +1,13 @@
 package dev.tidemark.protocol.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.mapping.Layouts;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -20,7 +23,12 @@ public record ServedIndex(
         List<String> aliases,
         JsonNode settings,
         JsonNode mappings,
-        @Nullable Long restoreSeqNo) {
+        @Nullable Long restoreSeqNo,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Boolean> writeFlagsByAlias) {
+    public ServedIndex {
+        writeFlagsByAlias = Objects.requireNonNullElse(writeFlagsByAlias, Map.of());
+    }
+
     public static ServedIndex describeIndex(IndexMetadata index, Generation generation) {
         return new ServedIndex(
                 index.id(),
@@ -28,7 +36,8 @@ public record ServedIndex(
                 index.aliases(),
                 Layouts.renderSettings(generation.layout()).required("index"),
                 Layouts.renderMappings(generation.layout()),
-                index.restoreSeqNo());
+                index.restoreSeqNo(),
+                index.writeFlagsByAlias());
     }
 
     public static List<ServedIndex> describeIndexes(Catalog catalog, String region) {

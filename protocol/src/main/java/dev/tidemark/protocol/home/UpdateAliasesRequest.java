@@ -1,8 +1,12 @@
 package dev.tidemark.protocol.home;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Adds and removes aliases, in one catalog record. */
@@ -12,13 +16,41 @@ public record UpdateAliasesRequest(List<Action> actions) implements CatalogChang
     /** No index has a longer name. */
     private static final int MAX_INDEX_NAME_LENGTH = 255;
 
-    /** Adds {@code alias} to an index, or removes it. A removal from the index {@code *} applies to any index. */
-    public record Action(boolean addition, String indexName, String alias) {
-        /** Checks the {@code parameters} of an alias, of which only those without an effect are supported. */
+    /**
+     * Adds {@code alias} to an index, or removes it. A removal from the index {@code *} applies to any index.
+     *
+     * @param writeFlag the {@code is_write_index} of an addition, if it has one. False refuses writes through the alias.
+     */
+    public record Action(
+            boolean addition,
+            String indexName,
+            String alias,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Boolean writeFlag) {
+        public static final String WRITE_FLAG_KEY = "is_write_index";
+
+        public Action(boolean addition, String indexName, String alias) {
+            this(addition, indexName, alias, null);
+        }
+
         public static Action parseAddition(String indexName, String alias, JsonObjectReader parameters) {
-            parameters.getChoice("is_write_index", "true");
+            Boolean writeFlag =
+                    parameters.findString(WRITE_FLAG_KEY) == null ? null : parameters.getBoolean(WRITE_FLAG_KEY, false);
             parameters.rejectUnreadKeys();
-            return new Action(true, indexName, alias);
+            return new Action(true, indexName, alias, writeFlag);
+        }
+
+        public boolean refusesWrites() {
+            return Boolean.FALSE.equals(writeFlag);
+        }
+    }
+
+    /** Throws status 400 for an alias that refuses writes, which a leader of release 0.3.0 would accept. */
+    public static void checkSupported(List<Action> actions, Catalog catalog) {
+        if (!catalog.supports(ClusterVersion.V0_4) && actions.stream().anyMatch(Action::refusesWrites)) {
+            throw ApiException.illegalArgument("[" + Action.WRITE_FLAG_KEY + ": false] needs the cluster version "
+                    + ClusterVersion.V0_4.getLabel());
         }
     }
 

@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -373,7 +375,7 @@ public final class ExportTarget {
             if (isAliasChangedAtHome(alias) || !hasBase()) {
                 conflicts.add("lacked the alias [" + alias + "]");
             } else {
-                addAliasAction(actions, "remove", existing, alias);
+                addAliasAction(actions, "remove", existing, alias, null);
             }
         }
         if (!actions.isEmpty()) {
@@ -388,7 +390,17 @@ public final class ExportTarget {
         // A restored index has lost its aliases by its deletion, not by a newer choice of an operator.
         List<String> unchangedAliases = existing.isRestoredAfter(sharedSeqNo) ? List.of() : listBaseAliases();
         for (String alias : exported.aliases()) {
-            if (unchangedAliases.contains(alias) || existing.aliases().contains(alias)) {
+            Boolean writeFlag = exported.writeFlagsByAlias().get(alias);
+            if (existing.aliases().contains(alias)) {
+                if (hasBase()
+                        && !isAliasChangedAtHome(alias)
+                        && !Objects.equals(
+                                writeFlag, existing.writeFlagsByAlias().get(alias))) {
+                    addAliasAction(actions, "add", existing, alias, writeFlag);
+                }
+                continue;
+            }
+            if (unchangedAliases.contains(alias)) {
                 continue;
             }
             ServedIndex holder = homeIndexes.stream()
@@ -406,9 +418,9 @@ public final class ExportTarget {
             }
             if (holder != null) {
                 previousHolders.add(holder);
-                addAliasAction(actions, "remove", holder, alias);
+                addAliasAction(actions, "remove", holder, alias, null);
             }
-            addAliasAction(actions, "add", existing, alias);
+            addAliasAction(actions, "add", existing, alias, writeFlag);
         }
         if (!actions.isEmpty()) {
             String change = "make sure that the aliases " + exported.aliases() + " name [" + exported.name() + "]";
@@ -417,8 +429,13 @@ public final class ExportTarget {
         }
     }
 
-    private static void addAliasAction(ArrayNode actions, String action, ServedIndex index, String alias) {
-        actions.addObject().putObject(action).put("index", index.name()).put("alias", alias);
+    private static void addAliasAction(
+            ArrayNode actions, String action, ServedIndex index, String alias, @Nullable Boolean writeFlag) {
+        ObjectNode parameters =
+                actions.addObject().putObject(action).put("index", index.name()).put("alias", alias);
+        if (writeFlag != null) {
+            parameters.put("is_write_index", writeFlag);
+        }
     }
 
     private String getIndexPath() {

@@ -28,8 +28,8 @@ class ExportTargetTest {
     private static final long BACKUP_SEQ_NO = 5;
     private static final long EXPORT_SEQ_NO = 10;
     private static final long HOME_SEQ_NO = 1_000;
-    private static final ServedIndex INDEX =
-            new ServedIndex(1, "items", List.of(), Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode(), 0L);
+    private static final ServedIndex INDEX = new ServedIndex(
+            1, "items", List.of(), Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode(), 0L, Map.of());
 
     private final RestClient client = new RestClient(1, Credentials.NONE);
     private final List<String> messages = new ArrayList<>();

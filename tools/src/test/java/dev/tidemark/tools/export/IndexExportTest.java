@@ -236,7 +236,7 @@ class IndexExportTest {
 
     private static ServedIndex createIndex(long id, List<String> aliases) {
         return new ServedIndex(
-                id, "items", aliases, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode(), 0L);
+                id, "items", aliases, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode(), 0L, Map.of());
     }
 
     private List<String> exportLines(ServedIndex headIndex) throws IOException {
