@@ -74,3 +74,8 @@ So there are no percentiles of latency or lag, no check of each write's lag, and
 | A local rebuild with a new analyzer | No cutover after eight minutes. Two sampled shards were built in 353 and 393 s, and a sampled copy was still fetching files. |
 
 Next time, wait for the report itself, and not for a timeout.
+
+## Question 4: do rebuilds now end at the regional peak, and do increments hold over the WAN?
+
+Since question 2, sources are compressed, merges follow the cost of searches, and a rebuild uses several threads and yields to searches. No rebuild has cut over at this size,
+increments have not crossed a capped link, and the gain from four times the index nodes is unknown. All three need the layout of question 2, so one cluster answers them.
