@@ -19,6 +19,8 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>LICENSE</include>
+        <include>NOTICE</include>
+        <include>licenses/**</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>

@@ -57,8 +57,13 @@ class PackageIT {
 
     @Test
     void runsTheDemo() throws Exception {
-        for (String file :
-                List.of("LICENSE", "docs/deployment.md", "config/tidemark@.service", "config/cluster.example.yaml")) {
+        for (String file : List.of(
+                "LICENSE",
+                "NOTICE",
+                "licenses/icu4j.txt",
+                "docs/deployment.md",
+                "config/tidemark@.service",
+                "config/cluster.example.yaml")) {
             assertThat(directory.resolve(file)).isNotEmptyFile();
         }
         assertThat(runCommand(

@@ -1,6 +1,7 @@
 package dev.tidemark.mapping;
 
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -17,8 +18,10 @@ final class AnalysisChain extends Analyzer {
      * @param maxExpansion the most characters or tokens that it emits for one
      * @param overlapsTokens it emits tokens of several lengths at each position, so its graph has exponentially many paths
      * @param weight its work relative to that of {@code lowercase}. A character filter charges the {@link AnalysisBudget} itself.
+     * @param maxTermGrowth the factor by which a token filter may lengthen a term beyond what {@link TextMapping} assumes
      */
-    record Filter<T>(UnaryOperator<T> operator, double maxExpansion, boolean overlapsTokens, int weight) {
+    record Filter<T>(
+            UnaryOperator<T> operator, double maxExpansion, boolean overlapsTokens, int weight, int maxTermGrowth) {
         /** The expansion of a filter whose output can be invalid for a text of any length, so that every text is checked. */
         static final double UNPREDICTABLE = Double.POSITIVE_INFINITY;
 
@@ -31,11 +34,15 @@ final class AnalysisChain extends Analyzer {
         }
 
         Filter(UnaryOperator<T> operator, double maxExpansion, boolean overlapsTokens) {
-            this(operator, maxExpansion, overlapsTokens, 1);
+            this(operator, maxExpansion, overlapsTokens, 1, 1);
         }
 
         Filter<T> withWeight(int newWeight) {
-            return new Filter<>(operator, maxExpansion, overlapsTokens, newWeight);
+            return new Filter<>(operator, maxExpansion, overlapsTokens, newWeight, maxTermGrowth);
+        }
+
+        Filter<T> withTermGrowth(int growth) {
+            return new Filter<>(operator, maxExpansion, overlapsTokens, weight, growth);
         }
     }
 
@@ -58,6 +65,34 @@ final class AnalysisChain extends Analyzer {
         this.characterFilters = List.copyOf(characterFilters);
         this.tokenizerFactory = tokenizerFactory;
         this.tokenFilters = List.copyOf(tokenFilters);
+    }
+
+    /** Creates a chain that also accounts for the work and the expansion of {@code tokenizer}. */
+    static AnalysisChain createChain(
+            List<Filter<Reader>> characterFilters,
+            AnalysisComponents.Source tokenizer,
+            List<Filter<TokenStream>> tokenFilters,
+            List<Filter<TokenStream>> normalizingFilters) {
+        List<Filter<Reader>> allCharacterFilters = new ArrayList<>(characterFilters);
+        if (tokenizer.weight() > 0) {
+            // A tokenizer also works on the characters that it discards.
+            allCharacterFilters.add(new Filter<Reader>(input -> new CheckedCharFilter(
+                            input,
+                            text -> AnalysisBudget.getCurrent().chargeSteps((long) tokenizer.weight() * text.length())))
+                    .withWeight(tokenizer.weight()));
+        }
+        List<Filter<TokenStream>> allTokenFilters = new ArrayList<>(tokenFilters);
+        allTokenFilters.addFirst(new Filter<>(UnaryOperator.identity(), tokenizer.maxExpansion()));
+        return new AnalysisChain(allCharacterFilters, tokenizer.factory(), allTokenFilters, normalizingFilters);
+    }
+
+    /** Returns the product of the {@link Filter#maxTermGrowth} of the token filters of {@code analyzer}. */
+    static double getTermGrowth(Analyzer analyzer) {
+        return analyzer instanceof AnalysisChain chain
+                ? chain.tokenFilters.stream()
+                        .mapToDouble(Filter::maxTermGrowth)
+                        .reduce(1, (first, second) -> first * second)
+                : 1;
     }
 
     /** Returns the most characters that the character filters of {@code analyzer} could emit for one. */

@@ -31,9 +31,12 @@ import org.apache.lucene.analysis.miscellaneous.TrimFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
+import org.apache.lucene.analysis.path.PathHierarchyTokenizer;
+import org.apache.lucene.analysis.path.ReversePathHierarchyTokenizer;
 import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.th.ThaiTokenizer;
+import org.apache.lucene.index.IndexWriter;
 
 /** Creates the parts of a custom analyzer from their definitions. */
 final class AnalysisComponents {
@@ -54,9 +57,13 @@ final class AnalysisComponents {
     private static final Pattern MISREAD_TAG_START = Pattern.compile(
             "(?is)(<!\\[CDATA\\[.*?(?:]]>|\\z))|(<\\s*+)s(?=(?:cript|tyle)[^\\p{IsWhite_Space}/<>][^<>]*+>)");
 
-    /** A tokenizer, with the most tokens that it emits for one character. */
-    record Source(Supplier<Tokenizer> factory, double maxExpansion) {
+    /** A tokenizer, with the most tokens that it emits for one character, and the steps that it takes for one beyond those of a simple tokenizer. */
+    record Source(Supplier<Tokenizer> factory, double maxExpansion, int weight) {
         static final Source KEYWORD = new Source(KeywordTokenizer::new, 1);
+
+        Source(Supplier<Tokenizer> factory, double maxExpansion) {
+            this(factory, maxExpansion, 0);
+        }
     }
 
     record GramLengths(int minimum, int maximum) {
@@ -74,6 +81,12 @@ final class AnalysisComponents {
 
     static Source createTokenizer(JsonObjectReader definition) {
         String type = definition.getString("type");
+        if (type.equals("icu_tokenizer")) {
+            return IcuComponents.createTokenizer();
+        }
+        if (type.equals("path_hierarchy")) {
+            return createPathTokenizer(definition);
+        }
         if (!type.equals("ngram") && !type.equals("edge_ngram")) {
             return new Source(createWordTokenizer(definition), 1);
         }
@@ -94,6 +107,29 @@ final class AnalysisComponents {
                             }
                         },
                 lengths.countTokensPerCharacter());
+    }
+
+    /** The total length of the tokens is quadratic in that of the path. */
+    private static Source createPathTokenizer(JsonObjectReader definition) {
+        char delimiter = readCharacter(definition, "delimiter", '/');
+        char replacement = readCharacter(definition, "replacement", delimiter);
+        int skippedCount = definition.getInt("skip", 0, 0, IndexWriter.MAX_TERM_LENGTH);
+        // It only sizes the first buffer.
+        definition.getInt("buffer_size", 0, 0, Integer.MAX_VALUE);
+        boolean reverse = definition.getBoolean("reverse", false);
+        return new Source(
+                () -> reverse
+                        ? new ReversePathHierarchyTokenizer(delimiter, replacement, skippedCount)
+                        : new PathHierarchyTokenizer(delimiter, replacement, skippedCount),
+                Filter.UNPREDICTABLE);
+    }
+
+    private static char readCharacter(JsonObjectReader definition, String key, char defaultValue) {
+        String value = definition.getString(key, Character.toString(defaultValue));
+        if (value.length() != 1) {
+            throw definition.createError("needs one character as [" + key + "], got [" + value + "]");
+        }
+        return value.charAt(0);
     }
 
     private static IntPredicate parseTokenCharacters(JsonObjectReader definition) {
@@ -146,7 +182,7 @@ final class AnalysisComponents {
     }
 
     static Filter<Reader> createCharacterFilter(JsonObjectReader definition, int indexingVersion) {
-        return switch (definition.getChoice("type", "html_strip", "mapping", "pattern_replace")) {
+        return switch (definition.getChoice("type", "html_strip", "mapping", "pattern_replace", "icu_normalizer")) {
             case "html_strip" ->
                 new Filter<Reader>(input -> new HTMLStripCharFilter(new CheckedCharFilter(
                                 indexingVersion >= 3
@@ -155,6 +191,7 @@ final class AnalysisComponents {
                                 text -> AnalysisBudget.getCurrent().chargeSteps(HtmlScanCost.countSteps(text)))))
                         .withWeight(HTML_STRIP_WEIGHT);
             case "mapping" -> createMappingFilter(definition);
+            case "icu_normalizer" -> new IcuComponents(definition).createCharacterNormalizer();
             default -> new BoundedPattern(definition).createCharacterFilter();
         };
     }
@@ -250,6 +287,9 @@ final class AnalysisComponents {
             }
             case "synonym", "synonym_graph" ->
                 synonyms.createFilter(definition, type.equals("synonym_graph"), precedingChain);
+            case "icu_normalizer" -> new IcuComponents(definition).createTokenNormalizer();
+            case "icu_folding" -> new IcuComponents(definition).createFoldingFilter();
+            case "icu_transform" -> new IcuComponents(definition).createTransformFilter();
             default -> new FactoryFilters(definition).createFilter(type);
         };
     }

@@ -11,9 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
@@ -37,8 +38,16 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Analyzers {
     private static final String ERROR_TYPE = "illegal_argument_exception";
     private static final List<Filter<TokenStream>> LOWERCASE = List.of(new Filter<>(LowerCaseFilter::new));
-    private static final Set<String> NORMALIZER_FILTERS =
-            Set.of("lowercase", "uppercase", "asciifolding", "trim", "elision", "pattern_replace");
+    private static final Set<String> NORMALIZER_FILTERS = Set.of(
+            "lowercase",
+            "uppercase",
+            "asciifolding",
+            "trim",
+            "elision",
+            "pattern_replace",
+            "icu_normalizer",
+            "icu_folding",
+            "icu_transform");
 
     /** Irish and Turkish treat some capital letters of ASCII specially, and Thai has another tokenizer. */
     private static final Set<String> NON_WORD_LANGUAGES = Set.of("irish", "thai", "turkish");
@@ -48,6 +57,17 @@ public final class Analyzers {
 
     private static final List<String> VERSION_3_LIST_PARAMETERS = List.of("articles", "protected_words");
 
+    /** The component types that release 0.3.0 lacks. */
+    private static final Set<String> VERSION_0_4_TYPES = Set.of(
+            "icu_analyzer",
+            "icu_tokenizer",
+            "icu_normalizer",
+            "icu_folding",
+            "icu_transform",
+            "path_hierarchy",
+            "dictionary_decompounder");
+
+    private final SortedSet<String> usedVersion04Types = new ConcurrentSkipListSet<>();
     private final JsonNode analysis;
     private final int indexingVersion;
     private final SynonymCompiler synonyms;
@@ -194,7 +214,16 @@ public final class Analyzers {
                 new JsonObjectReader(getDefinition(kind, name), "analysis." + kind + "." + name, ERROR_TYPE);
         T component = factory.apply(reader);
         reader.rejectUnreadKeys();
+        String type = reader.getString("type", "custom");
+        if (VERSION_0_4_TYPES.contains(type)) {
+            usedVersion04Types.add(type);
+        }
         return component;
+    }
+
+    /** Returns the types of the components so far that need the cluster version 0.4. */
+    List<String> listVersion04Types() {
+        return List.copyOf(usedVersion04Types);
     }
 
     private Analyzer createAnalyzer(JsonObjectReader definition) {
@@ -213,6 +242,7 @@ public final class Analyzers {
                 analyzer.setMaxTokenLength(AnalysisComponents.getMaxTokenLength(definition));
                 yield analyzer;
             }
+            case "icu_analyzer" -> new IcuComponents(definition).createAnalyzer();
             case "simple" -> new SimpleAnalyzer();
             case "whitespace" -> new WhitespaceAnalyzer();
             case "keyword" -> new KeywordAnalyzer();
@@ -273,15 +303,14 @@ public final class Analyzers {
                 .toList();
         List<Filter<TokenStream>> filters = new ArrayList<>();
         List<Filter<TokenStream>> normalizingFilters = new ArrayList<>();
-        filters.add(new Filter<>(UnaryOperator.identity(), tokenizer.maxExpansion()));
         // As in OpenSearch, synonym rules pass neither earlier synonym filters nor preserve_original.
-        List<Filter<TokenStream>> ruleFilters = new ArrayList<>(filters);
+        List<Filter<TokenStream>> ruleFilters = new ArrayList<>();
         for (String name : filterNames) {
             JsonNode parameters = analysis.path("filter").path(name);
             boolean hasSynonyms = parameters.has("synonyms");
             boolean omitsFilters = hasSynonyms && !ruleFilters.equals(filters) && indexingVersion >= 3;
-            try (Analyzer precedingChain = new AnalysisChain(
-                    characterFilters, tokenizer.factory(), omitsFilters ? ruleFilters : filters, List.of())) {
+            try (Analyzer precedingChain = AnalysisChain.createChain(
+                    characterFilters, tokenizer, omitsFilters ? ruleFilters : filters, List.of())) {
                 Function<String, Filter<TokenStream>> factory = _ -> createComponent(
                         "filter",
                         name,
@@ -303,6 +332,6 @@ public final class Analyzers {
                 }
             }
         }
-        return new AnalysisChain(characterFilters, tokenizer.factory(), filters, normalizingFilters);
+        return AnalysisChain.createChain(characterFilters, tokenizer, filters, normalizingFilters);
     }
 }

@@ -38,6 +38,7 @@ final class FactoryFilters {
             "sorani_normalization");
 
     private static final int MAX_SHINGLE_SIZE = 8;
+    private static final int MAX_SUBWORD_LENGTH = 255;
     private static final int MAX_SEPARATOR_LENGTH = 16;
     private static final List<String> WORD_DELIMITER_FLAGS = List.of(
             "generate_word_parts",
@@ -92,6 +93,7 @@ final class FactoryFilters {
                 yield new Filter<>(
                         createOperator("nGram"), 1 + TokenCounter.BYTES_PER_TOKEN * lengths.countTokensPerCharacter());
             }
+            case "dictionary_decompounder" -> createDecompounder();
             case "shingle" -> createShingleFilter();
             case "cjk_bigram" -> {
                 definition.listStrings("ignored_scripts").forEach(script -> arguments.put(script, "false"));
@@ -127,6 +129,23 @@ final class FactoryFilters {
             throw definition.createError("has the invalid rule [" + rule + "]; expected [words => stem]");
         }
         return Stream.of(sides[0].split(",", -1)).map(word -> word.trim() + "\t" + sides[1].trim());
+    }
+
+    private Filter<TokenStream> createDecompounder() {
+        if (definition.listStrings("word_list").isEmpty()) {
+            throw definition.createError("needs a [word_list]; files such as [word_list_path] are not supported");
+        }
+        addResource("dictionary", definition.listStrings("word_list"));
+        int minLength = definition.getInt("min_subword_size", 2, 1, MAX_SUBWORD_LENGTH);
+        int maxLength = definition.getInt("max_subword_size", 15, minLength, MAX_SUBWORD_LENGTH);
+        arguments.put("minWordSize", Integer.toString(definition.getInt("min_word_size", 5, 0, Integer.MAX_VALUE)));
+        arguments.put("minSubwordSize", Integer.toString(minLength));
+        arguments.put("maxSubwordSize", Integer.toString(maxLength));
+        // As in OpenSearch, the next part then starts after the longest match.
+        arguments.put("onlyLongestMatchIgnoreSubwords", Boolean.toString(copyFlag("only_longest_match", false)));
+        // It looks up every substring within these lengths.
+        int substringCount = new AnalysisComponents.GramLengths(minLength, maxLength).countTokensPerCharacter();
+        return new Filter<>(createOperator("dictionaryCompoundWord"), 1 + substringCount).withWeight(substringCount);
     }
 
     private Filter<TokenStream> createShingleFilter() {

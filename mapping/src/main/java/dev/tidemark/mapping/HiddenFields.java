@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Layout;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Compares what two layouts reveal of the fields that a {@code _source} filter hides: their sources, and their indexed values. */
 public final class HiddenFields {
@@ -28,8 +29,7 @@ public final class HiddenFields {
         boolean changesRules = Math.min(served.indexingVersion(), 3) != Math.min(other.indexingVersion(), 3);
         Predicate<FieldMapping> isChanged = field -> changesRules
                 || changedNames.contains(field.getName())
-                || !(servedSchema.findField(field.getName()) instanceof FieldMapping servedField
-                        && servedField.listAnalysisDefinitions().equals(field.listAnalysisDefinitions()));
+                || !hasSameAnalysis(servedSchema.findField(field.getName()), field);
         return schema.getAllFields().stream()
                 .filter(field -> schema.readsPath(field.getName()))
                 .filter(field -> !servedSchema.readsPath(field.getName())
@@ -38,6 +38,10 @@ public final class HiddenFields {
                 .filter(field -> hidesField(servedSchema, field))
                 .map(FieldMapping::getName)
                 .toList();
+    }
+
+    private static boolean hasSameAnalysis(@Nullable FieldMapping servedField, FieldMapping field) {
+        return servedField != null && servedField.listAnalysisDefinitions().equals(field.listAnalysisDefinitions());
     }
 
     private static boolean hidesField(Schema schema, FieldMapping field) {

@@ -137,7 +137,8 @@ public final class MappingChanges {
         Map<String, String> changes = new TreeMap<>();
         for (FieldMapping field : previous.getAllFields()) {
             String name = field.getName();
-            if (!(next.findField(name) instanceof FieldMapping nextField)) {
+            FieldMapping nextField = next.findField(name);
+            if (nextField == null) {
                 changes.put(name, "is dropped");
                 continue;
             }

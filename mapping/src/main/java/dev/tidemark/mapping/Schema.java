@@ -40,6 +40,7 @@ public final class Schema {
     private final int indexingVersion;
     private final String definitionDigest;
     private final Analyzers analyzers;
+    private final List<String> version04AnalysisTypes;
     private final RootMapping root;
 
     private final List<ObjectMapping> objects;
@@ -76,6 +77,7 @@ public final class Schema {
         root = parser.parseRoot(Layouts.renderMappings(layout));
         mappingsByPath = new HashMap<>(parser.getMappingsByPath());
         rootIncludingNames = parser.getRootIncludingNames();
+        version04AnalysisTypes = analyzers.listVersion04Types();
         analyzer = new FieldAnalyzer();
         nameCheck = _ -> {};
         fields = new ArrayList<>();
@@ -108,6 +110,7 @@ public final class Schema {
         indexingVersion = original.indexingVersion;
         definitionDigest = original.definitionDigest;
         analyzers = original.analyzers;
+        version04AnalysisTypes = original.version04AnalysisTypes;
         root = original.root;
         objects = original.objects;
         rootIncludingNames = original.rootIncludingNames;
@@ -270,6 +273,11 @@ public final class Schema {
 
     public DocumentLimits getLimits() {
         return limits;
+    }
+
+    /** Unlike {@link Analyzers#listVersion04Types}, omits the analyzers that only queries have named. */
+    List<String> getVersion04AnalysisTypes() {
+        return version04AnalysisTypes;
     }
 
     public Analyzers getAnalyzers() {

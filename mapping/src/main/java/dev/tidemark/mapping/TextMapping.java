@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A {@code text} field. */
 public final class TextMapping extends FieldMapping {
-    /** No token filter turns one character into more bytes of a term. */
+    /** No token filter without a declared term growth turns one character into more bytes of a term. */
     private static final int MAX_BYTES_PER_CHARACTER = 8;
 
     /** Keeps the positions of a document's longest possible array within an int. */
@@ -49,10 +49,11 @@ public final class TextMapping extends FieldMapping {
                 "search_analyzer", analyzers.getDefaultSearchName(parameters.findString("analyzer"))));
         maxStepsPerByte = AnalysisChain.getStepsPerCharacter(indexAnalyzer);
         double characterExpansion = AnalysisChain.getCharacterExpansion(indexAnalyzer);
-        uncheckedLength =
-                characterExpansion > CountingCharFilter.MAX_EXPANSION || Double.isInfinite(getMaxTokensPerByte())
-                        ? 0
-                        : (int) (IndexWriter.MAX_TERM_LENGTH / (MAX_BYTES_PER_CHARACTER * characterExpansion));
+        uncheckedLength = characterExpansion > CountingCharFilter.MAX_EXPANSION
+                        || Double.isInfinite(getMaxTokensPerByte())
+                ? 0
+                : (int) (IndexWriter.MAX_TERM_LENGTH
+                        / (MAX_BYTES_PER_CHARACTER * characterExpansion * AnalysisChain.getTermGrowth(indexAnalyzer)));
         usesStandardDefaults = indexAnalyzer instanceof StandardAnalyzer standard
                 && standard.getStopwordSet().isEmpty()
                 && standard.getMaxTokenLength() == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH;

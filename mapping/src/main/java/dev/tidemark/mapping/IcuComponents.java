@@ -1,0 +1,137 @@
+package dev.tidemark.mapping;
+
+import com.ibm.icu.text.FilteredNormalizer2;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.Transliterator;
+import com.ibm.icu.text.UnicodeSet;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.mapping.AnalysisChain.Filter;
+import dev.tidemark.mapping.AnalysisComponents.Source;
+import java.io.Reader;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.icu.ICUFoldingFilter;
+import org.apache.lucene.analysis.icu.ICUNormalizer2CharFilter;
+import org.apache.lucene.analysis.icu.ICUNormalizer2Filter;
+import org.apache.lucene.analysis.icu.ICUTransformFilter;
+import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
+import org.jspecify.annotations.Nullable;
+
+/** The components of Lucene's ICU module, under the names of OpenSearch's plugin. See journal/icu-analysis.md. */
+final class IcuComponents {
+    /** NFKC turns the 3 bytes of U+FDFA into 18 characters. */
+    private static final int NORMALIZATION_GROWTH = 6;
+
+    private static final int TOKENIZER_WEIGHT = 128;
+    private static final int TRANSFORM_WEIGHT = 512;
+
+    /** The work of the character filter can be quadratic, so a text of this many characters can exhaust its budget. */
+    private static final int CHARACTER_FILTER_WEIGHT = (int) Math.sqrt(AnalysisBudget.MAX_STEP_COUNT);
+
+    private static final int MAX_TRANSFORM_COUNT = 8;
+    private static final int MAX_PARAMETER_LENGTH = 1000;
+
+    /** These spell out each character, so a sequence of them grows a term exponentially. */
+    private static final Pattern ESCAPING_TRANSFORM = Pattern.compile("(?i)hex|name");
+
+    private final JsonObjectReader definition;
+
+    IcuComponents(JsonObjectReader definition) {
+        this.definition = definition;
+    }
+
+    static Source createTokenizer() {
+        return new Source(ICUTokenizer::new, 1, TOKENIZER_WEIGHT);
+    }
+
+    Analyzer createAnalyzer() {
+        List<Filter<TokenStream>> folding = List.of(createNormalizingFilter(ICUFoldingFilter.NORMALIZER));
+        return AnalysisChain.createChain(
+                List.of(createNormalizingReader(readNormalizer("method"))), createTokenizer(), folding, folding);
+    }
+
+    Filter<Reader> createCharacterNormalizer() {
+        return createNormalizingReader(restrictNormalizer(readNormalizer("name")));
+    }
+
+    Filter<TokenStream> createTokenNormalizer() {
+        return createNormalizingFilter(restrictNormalizer(readNormalizer("name")));
+    }
+
+    Filter<TokenStream> createFoldingFilter() {
+        return createNormalizingFilter(restrictNormalizer(ICUFoldingFilter.NORMALIZER));
+    }
+
+    Filter<TokenStream> createTransformFilter() {
+        String id = Objects.requireNonNullElse(findShortParameter("id"), "Null");
+        if (id.split(";", -1).length > MAX_TRANSFORM_COUNT
+                || ESCAPING_TRANSFORM.matcher(id).find()) {
+            throw definition.createError(
+                    "supports an [id] of at most " + MAX_TRANSFORM_COUNT + " transforms, other than Hex and Name");
+        }
+        int direction = definition.getChoice("dir", "forward", "reverse").equals("forward")
+                ? Transliterator.FORWARD
+                : Transliterator.REVERSE;
+        var _ = Transliterator.getInstance(id, direction);
+        // The filter modifies its transliterator.
+        return new Filter<TokenStream>(
+                        input -> new ICUTransformFilter(input, Transliterator.getInstance(id, direction)),
+                        Filter.UNPREDICTABLE)
+                .withWeight(TRANSFORM_WEIGHT);
+    }
+
+    private Normalizer2 readNormalizer(String nameKey) {
+        return Normalizer2.getInstance(
+                null,
+                definition.getChoice(nameKey, "nfkc_cf", "nfkc", "nfc"),
+                definition.getChoice("mode", "compose", "decompose").equals("compose")
+                        ? Normalizer2.Mode.COMPOSE
+                        : Normalizer2.Mode.DECOMPOSE);
+    }
+
+    private Normalizer2 restrictNormalizer(Normalizer2 normalizer) {
+        String characters = findShortParameter("unicode_set_filter");
+        return characters == null
+                ? normalizer
+                : new FilteredNormalizer2(normalizer, new UnicodeSet(characters).freeze());
+    }
+
+    private @Nullable String findShortParameter(String key) {
+        String value = definition.findString(key);
+        if (value != null && value.length() > MAX_PARAMETER_LENGTH) {
+            throw definition.createError("has a [" + key + "] of more than " + MAX_PARAMETER_LENGTH + " characters");
+        }
+        return value;
+    }
+
+    private static Filter<TokenStream> createNormalizingFilter(Normalizer2 normalizer) {
+        return new Filter<TokenStream>(input -> new ICUNormalizer2Filter(input, normalizer))
+                .withTermGrowth(NORMALIZATION_GROWTH);
+    }
+
+    private static Filter<Reader> createNormalizingReader(Normalizer2 normalizer) {
+        return new Filter<Reader>(
+                        input -> new ICUNormalizer2CharFilter(
+                                new CheckedCharFilter(
+                                        input,
+                                        text -> AnalysisBudget.getCurrent()
+                                                .chargeSteps(countReorderingSteps(text, normalizer))),
+                                normalizer),
+                        NORMALIZATION_GROWTH)
+                .withWeight(CHARACTER_FILTER_WEIGHT);
+    }
+
+    /** The normalizer sorts each run of combining marks by insertion. */
+    private static long countReorderingSteps(String text, Normalizer2 normalizer) {
+        long stepCount = 0;
+        int runLength = 0;
+        for (int offset = 0; offset < text.length(); offset = text.offsetByCodePoints(offset, 1)) {
+            runLength = normalizer.hasBoundaryBefore(text.codePointAt(offset)) ? 1 : runLength + 1;
+            stepCount += 2L * runLength;
+        }
+        return stepCount;
+    }
+}
