@@ -12,6 +12,7 @@ import dev.tidemark.cli.differential.NestedComparison;
 import dev.tidemark.cli.differential.RankingComparison;
 import dev.tidemark.cli.differential.ServerPair;
 import dev.tidemark.cli.differential.ShopScenario;
+import dev.tidemark.cli.differential.SimilarItemsComparison;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.settings.ConsensusSettings;
@@ -53,6 +54,7 @@ class OpenSearchDifferentialIT {
     private static final int LIFECYCLE_COUNT = Integer.getInteger("differential.lifecycles", 4);
     private static final int RANKING_COUNT = Integer.getInteger("differential.rankings", 4);
     private static final int NESTED_COUNT = Integer.getInteger("differential.nested", 3);
+    private static final int SIMILAR_COUNT = Integer.getInteger("differential.similar", 3);
     private static final long LIFECYCLE_SEED_OFFSET = 1_000_000;
     private static final int INDEX_BATCH_SIZE = 12;
     private static final int THREAD_COUNT = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 12);
@@ -139,6 +141,7 @@ class OpenSearchDifferentialIT {
             compareLifecycles(servers, cluster);
             compareRankings(servers);
             compareVariants(servers);
+            compareSimilarItems(servers);
         } finally {
             threads.shutdownNow();
             report.writeFiles();
@@ -187,6 +190,15 @@ class OpenSearchDifferentialIT {
                 .mapToObj(i -> new NestedComparison(servers, SEED + i))
                 .toList();
         comparisons.forEach(NestedComparison::createIndex);
+        comparisons.forEach(comparison -> startStep(comparison::compareRounds));
+        awaitSteps();
+    }
+
+    private void compareSimilarItems(ServerPair servers) throws Exception {
+        List<SimilarItemsComparison> comparisons = IntStream.range(0, SIMILAR_COUNT)
+                .mapToObj(i -> new SimilarItemsComparison(servers, SEED + i))
+                .toList();
+        comparisons.forEach(SimilarItemsComparison::createIndex);
         comparisons.forEach(comparison -> startStep(comparison::compareRounds));
         awaitSteps();
     }

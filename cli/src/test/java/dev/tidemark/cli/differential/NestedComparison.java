@@ -2,7 +2,6 @@ package dev.tidemark.cli.differential;
 
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
-import dev.tidemark.tools.client.RestResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +81,7 @@ public final class NestedComparison {
                 copyLiveDocuments();
             }
             for (int i = 0; i < SEARCHES_PER_ROUND; i++) {
-                compareSearch(createSearch());
+                servers.compareSearch("nested", indexName, createSearch());
             }
         }
     }
@@ -103,19 +102,6 @@ public final class NestedComparison {
 
     private JsonNode sendToOracle(String requestLine, Object body) throws IOException {
         return ServerPair.sendRequest(servers.oracle(), requestLine, body).requireJson();
-    }
-
-    private void compareSearch(ObjectNode search) {
-        String requestLine = "POST /" + indexName + "/_search";
-        RestResponse expected = ServerPair.sendRequest(servers.oracle(), requestLine, search);
-        RestResponse actual = ServerPair.sendRequest(servers.tidemark(), requestLine, search);
-        var responses = new ComparedResponses(
-                search, expected.status(), expected.parseJson(), actual.status(), actual.parseJson());
-        servers.report().countRequest("nested search: " + responses.describeOutcome());
-        responses
-                .findDifference()
-                .ifPresent(
-                        difference -> servers.report().addDifference(difference + " <- " + requestLine + " " + search));
     }
 
     /** Only the first round creates documents, because Tidemark refuses a write to a deleted id. */

@@ -2,7 +2,6 @@ package dev.tidemark.cli.differential;
 
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
-import dev.tidemark.tools.client.RestResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,16 +68,7 @@ public final class RankingComparison {
         if (search.findValue("min_score") != null && search.get("size").asInt() == 0) {
             search.put("size", 1);
         }
-        String requestLine = "POST /" + indexName + "/_search";
-        RestResponse expected = ServerPair.sendRequest(servers.oracle(), requestLine, search);
-        RestResponse actual = ServerPair.sendRequest(servers.tidemark(), requestLine, search);
-        var responses = new ComparedResponses(
-                search, expected.status(), expected.parseJson(), actual.status(), actual.parseJson());
-        servers.report().countRequest("ranking search: " + responses.describeOutcome());
-        responses
-                .findDifference()
-                .ifPresent(
-                        difference -> servers.report().addDifference(difference + " <- " + requestLine + " " + search));
+        servers.compareSearch("ranking", indexName, search);
     }
 
     private String createPuts() {

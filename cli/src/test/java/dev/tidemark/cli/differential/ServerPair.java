@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** OpenSearch and Tidemark, and the report of their differences. Thread-safe. */
 public record ServerPair(RestTarget oracle, RestTarget tidemark, DifferenceReport report) {
@@ -35,6 +36,19 @@ public record ServerPair(RestTarget oracle, RestTarget tidemark, DifferenceRepor
                 sendRequest(oracle, requestLine, body),
                 sendRequest(tidemark, requestLine, body),
                 selector);
+    }
+
+    /** Unlike {@link #compareRequest}, also counts the searches without hits. */
+    void compareSearch(String kind, String indexName, ObjectNode search) {
+        String requestLine = "POST /" + indexName + "/_search";
+        RestResponse expected = sendRequest(oracle, requestLine, search);
+        RestResponse actual = sendRequest(tidemark, requestLine, search);
+        var responses = new ComparedResponses(
+                search, expected.status(), expected.parseJson(), actual.status(), actual.parseJson());
+        report.countRequest(kind + " search: " + responses.describeOutcome());
+        responses
+                .findDifference()
+                .ifPresent(difference -> report.addDifference(difference + " <- " + requestLine + " " + search));
     }
 
     JsonNode compareResponses(

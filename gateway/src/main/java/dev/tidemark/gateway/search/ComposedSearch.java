@@ -92,13 +92,17 @@ final class ComposedSearch {
                         searches.limits().maxNestingDepth(),
                         searches.task().getNowMillis())
                 .parseQuery(query);
-        return searches.inspectShards(id, query).thenApply(shards -> {
-            ObjectNode response =
-                    Json.MAPPER.createObjectNode().put("_index", indexName).put("_id", id);
-            return shards.getFirst() instanceof ObjectNode explanation
-                    ? createWriter(200, indexName, response.setAll(explanation))
-                    : createWriter(404, indexName, response.put("matched", false));
-        });
+        return LikedDocuments.insertSources(query, indexName, searches.task(), searches.session())
+                .thenCompose(resolvedQuery -> searches.inspectShards(id, resolvedQuery))
+                .thenApply(shards -> {
+                    ObjectNode response = Json.MAPPER
+                            .createObjectNode()
+                            .put("_index", indexName)
+                            .put("_id", id);
+                    return shards.getFirst() instanceof ObjectNode explanation
+                            ? createWriter(200, indexName, response.setAll(explanation))
+                            : createWriter(404, indexName, response.put("matched", false));
+                });
     }
 
     private static ObjectNode addSuggestions(

@@ -60,11 +60,15 @@ final class SearchOperation {
     private final AddedFieldCheck addedFieldCheck;
     private final OperationLimits<ShardSearchResponse> roundLimits;
 
+    /** The body that the index nodes get. */
+    private volatile byte[] shardJson;
+
     /** {@code responseByteCount} is shared by the searches of one response, and is bounded by the fetch limit. */
     SearchOperation(
             Search search, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) {
         this.responseByteCount = responseByteCount;
         this.search = search;
+        shardJson = search.json();
         this.task = task;
         this.session = session;
         this.limits = limits;
@@ -94,10 +98,12 @@ final class SearchOperation {
     }
 
     CompletableFuture<ResponseWriter> executeSearch() {
-        CompletableFuture<ResponseWriter> response = addedFieldCheck.mayRefuseSearches()
-                ? CompletableFuture.runAsync(this::checkAddedFields, task.getWorkers())
-                        .thenCompose(_ -> searchShards(task.hasLaterRoundFailed()))
-                : searchShards(task.hasLaterRoundFailed());
+        CompletableFuture<ResponseWriter> response =
+                addedFieldCheck.mayRefuseSearches() || LikedDocuments.hasLikeQuery(search.body())
+                        ? CompletableFuture.runAsync(this::checkAddedFields, task.getWorkers())
+                                .thenCompose(_ -> insertLikedSources())
+                                .thenCompose(_ -> searchShards(task.hasLaterRoundFailed()))
+                        : searchShards(task.hasLaterRoundFailed());
         return response.whenComplete((_, failure) -> {
             if (failure != null) {
                 releaseResponses();
@@ -107,7 +113,15 @@ final class SearchOperation {
 
     private void checkAddedFields() {
         roundLimits.checkDeadline();
-        addedFieldCheck.checkSearch(search.body(), limits, task.getNowMillis());
+        if (addedFieldCheck.mayRefuseSearches()) {
+            addedFieldCheck.checkSearch(search.body(), limits, task.getNowMillis());
+        }
+    }
+
+    private CompletableFuture<Void> insertLikedSources() {
+        return LikedDocuments.insertSources(search.body(), search.indexName(), task, session)
+                .thenAccept(body ->
+                        shardJson = body.equals(search.body()) ? search.json() : Json.MAPPER.writeValueAsBytes(body));
     }
 
     /** Reports that the result is no longer used. */
@@ -144,7 +158,7 @@ final class SearchOperation {
                 session.getWatermark(),
                 concreteIndexName,
                 nodeShards,
-                search.json(),
+                shardJson,
                 task.getNowMillis(),
                 exhaustive,
                 pendingMappingFilter,

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.query.dsl.MoreLikeThisParser;
 import tools.jackson.databind.JsonNode;
 
 /** Refuses the parts of a search that an index node of release 0.3.0 lacks, so that the answer does not depend on the chosen replica. */
@@ -25,6 +26,9 @@ final class SearchVersionCheck {
         }
         if (body.findValues("nested").stream().anyMatch(value -> value.has("path") && value.has("query"))) {
             throw createError("nested");
+        }
+        if (body.findValues(MoreLikeThisParser.QUERY_TYPE).stream().anyMatch(value -> value.has("like"))) {
+            throw createError(MoreLikeThisParser.QUERY_TYPE);
         }
     }
 

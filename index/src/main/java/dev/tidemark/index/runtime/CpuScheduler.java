@@ -339,7 +339,8 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 recordCpuTime();
             }
             workClass = classifier.get();
-            // A search yields to any thread, so a flush or merge that did not would get a whole time slice for each quantum.
+            // A search yields to any thread, so a flush or merge that did not would get a whole time slice for each
+            // quantum.
             boolean writesSegment = workClass == WorkClass.APPLY && kind == TaskKind.OTHER;
             if (writesSegment || (workClass == WorkClass.SEARCH && pendingStepCount.get() > 0)) {
                 Thread.yield();

@@ -25,6 +25,11 @@ final class QueryBudget {
 
     private static final int MAX_NEIGHBOR_SEARCH_COUNT = 16;
 
+    /** Each is a lookup in every segment. */
+    private static final int MAX_LIKED_TERM_COUNT = 1 << 14;
+
+    private static final int MAX_LIKED_TOKEN_COUNT = 1 << 17;
+
     private final int maxClauseCount = IndexSearcher.getMaxClauseCount();
     private final AnalysisBudget analysis = AnalysisBudget.createQueryBudget();
     private long clauseCount;
@@ -36,6 +41,8 @@ final class QueryBudget {
     private long fuzzyBytes;
     private long scriptCount;
     private long neighborSearchCount;
+    private long likedTermCount;
+    private long likedTokenCount;
 
     /** Counts a query of the DSL. Lucene applies the exact limit after it has merged and flattened the clauses. */
     void addClause() {
@@ -87,6 +94,16 @@ final class QueryBudget {
 
     void addNeighborSearch() {
         checkTotal(++neighborSearchCount, MAX_NEIGHBOR_SEARCH_COUNT, "the queries", "[knn] clauses");
+    }
+
+    void addLikedTokens(int count) {
+        likedTokenCount += count;
+        checkTotal(likedTokenCount, MAX_LIKED_TOKEN_COUNT, "the texts and documents of [more_like_this]", "tokens");
+    }
+
+    void addLikedTerms(long count) {
+        likedTermCount += count;
+        checkTotal(likedTermCount, MAX_LIKED_TERM_COUNT, "the [more_like_this] queries", "candidate terms");
     }
 
     void addScript() {

@@ -141,6 +141,8 @@ public final class QueryParser {
             case "multi_match" -> finishQuery(new TextQueries(schema, fieldQueries, body).parseMultiMatch(), body);
             case "function_score" -> finishQuery(createFunctionParser(depth).parseFunctionScore(body), body);
             case "script_score" -> finishQuery(createFunctionParser(depth).parseScriptScore(body), body);
+            case MoreLikeThisParser.QUERY_TYPE ->
+                finishQuery(new MoreLikeThisParser(schema, fieldQueries, body).parseQuery(), body);
             case "rank_feature" -> finishQuery(RankFeature.parseQuery(schema, body), body);
             case "knn" ->
                 parseFieldQuery(
@@ -373,8 +375,8 @@ public final class QueryParser {
         if (name.equals(StoredDocuments.ID_FIELD)) {
             return MatchAllDocsQuery.INSTANCE;
         }
-        if (schema.findScope() instanceof NestedMapping nested
-                && nested.getPath().equals(name)) {
+        NestedMapping scope = schema.findScope();
+        if (scope != null && scope.getPath().equals(name)) {
             return new ConstantScoreQuery(new TermQuery(NestedMapping.createExistsTerm(name)));
         }
         if (!name.contains("*") && !(schema.findMapping(name) instanceof ObjectMapping)) {

@@ -20,6 +20,9 @@ public abstract class ShardSearcher extends IndexSearcher {
     /** Returns the number of tokens in the field of all live documents, or 1 if there is none. */
     public abstract long countTokens(String fieldName) throws IOException;
 
+    /** Returns for each of {@code terms} the number of live documents that have it. */
+    public abstract int[] countLiveDocuments(List<Term> terms) throws IOException;
+
     /** Returns the sum of the frequencies of {@code term} in the live documents. */
     public abstract long countOccurrences(Term term) throws IOException;
 

@@ -108,6 +108,20 @@ public class LiveSearcher extends ShardSearcher {
         return shard.getCache().liveTotals.computePivot(getSegments(), fieldName, deadlineCheck);
     }
 
+    /** All terms are pending before the first is counted, so their lookups overlap. */
+    @Override
+    public int[] countLiveDocuments(List<Term> countedTerms) throws IOException {
+        for (Term term : countedTerms) {
+            findTerm(term);
+        }
+        int[] counts = new int[countedTerms.size()];
+        for (int i = 0; i < counts.length; i++) {
+            deadlineCheck.run();
+            counts[i] = countDocuments(countedTerms.get(i));
+        }
+        return counts;
+    }
+
     @Override
     public long countOccurrences(Term term) throws IOException {
         ShardTerm shardTerm = findTerm(term);
