@@ -5,6 +5,8 @@ import argparse
 import collections
 import contextlib
 import csv
+import getpass
+import hashlib
 import json
 import os
 import re
@@ -15,6 +17,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -139,15 +142,23 @@ def wait_until_green(options: argparse.Namespace, processes: Processes) -> None:
     sys.exit(f"the cluster did not become green; its logs are in {options.dir}")
 
 
+def delete_ack_marker(cluster_id: str, name: str) -> None:
+    """The marker of an earlier run would show that the template's disks have been rolled back."""
+    digest = hashlib.md5(f"{getpass.getuser()}\n{cluster_id}\n{name}".encode()).digest()
+    shutil.rmtree(f"/dev/shm/tidemark-{uuid.UUID(bytes=digest, version=3)}", ignore_errors=True)
+
+
 @contextlib.contextmanager
 def run_cluster(options: argparse.Namespace) -> Iterator[Processes]:
     settings = {"channel.retention_bytes": "256mb", "raft.retention_bytes": "64mb"}
     settings |= dict(setting.split("=", 1) for setting in options.set)
-    config = {"cluster_id": "pinned", "home": "home", "nodes": list_nodes(options), "settings": settings}
+    cluster_id = f"pinned-{options.first_port}"
+    config = {"cluster_id": cluster_id, "home": "home", "nodes": list_nodes(options), "settings": settings}
     (options.dir / "pinned.yaml").write_text(json.dumps(config, indent=1))
     processes: Processes = {}
     try:
         for name in (str(node["name"]) for node in list_nodes(options)):
+            delete_ack_marker(cluster_id, name)
             arguments: list[object] = ["node", "--config", "pinned.yaml", "--name", name, "--data-dir", f"data/{name}"]
             processes[name] = start_process(options, name, arguments)
         wait_until_green(options, processes)
