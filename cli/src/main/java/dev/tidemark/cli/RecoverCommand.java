@@ -1,7 +1,6 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.home.backup.Backup;
-import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestTarget;
@@ -99,15 +98,12 @@ final class RecoverCommand implements Callable<Integer> {
                     file -> export.writeRows(file, allowsMissingDeletes),
                     getOutput());
         }
+        List<String> deletedIndexNames = IndexExport.listDeletedIndexNames(target, indexNames);
         target.execute(RestRequest.create("POST", "/_reseed")).requireJson();
-        for (ServedIndex index : IndexExport.fetchHomeHistory(target).indexes()) {
-            if (index.id() <= backup.getSeqNo()
-                    && !index.isRestoredAfter(backup.getSeqNo())
-                    && !indexNames.contains(index.name())) {
-                target.execute(RestRequest.create("DELETE", "/" + RestRequest.encodeSegment(index.name())))
-                        .requireJson();
-                getOutput().println("deleted index [" + index.name() + "], which was deleted after the backup");
-            }
+        for (String name : deletedIndexNames) {
+            target.execute(RestRequest.create("DELETE", "/" + RestRequest.encodeSegment(name)))
+                    .requireJson();
+            getOutput().println("deleted index [" + name + "], whose deletion home had lost");
         }
         for (String name : indexNames) {
             int exitCode = LoadCommand.loadExport(spec, gateway, name, resolveFile(directory, indexNames, name));

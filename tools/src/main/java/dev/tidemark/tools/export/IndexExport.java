@@ -130,6 +130,21 @@ public final class IndexExport {
                 .toList();
     }
 
+    /** Returns the indexes that home has from the shared history, and that are not among the lost history's {@code indexNames}. */
+    public static List<String> listDeletedIndexNames(RestTarget gateway, List<String> indexNames) throws IOException {
+        RegionHistory region = new RelayDeletes(gateway, fetchHistory(gateway), 0).findLogEnd(_ -> {});
+        return selectDeletedIndexNames(region, fetchHomeHistory(gateway), indexNames);
+    }
+
+    static List<String> selectDeletedIndexNames(RegionHistory region, RegionHistory home, List<String> indexNames) {
+        long sharedSeqNo = new History(region.epochs()).findCommonSeqNo(region.watermark(), new History(home.epochs()));
+        return home.indexes().stream()
+                .filter(index -> index.id() <= sharedSeqNo && !index.isRestoredAfter(sharedSeqNo))
+                .map(ServedIndex::name)
+                .filter(name -> !indexNames.contains(name))
+                .toList();
+    }
+
     static ServedIndex selectIndex(List<ServedIndex> indexes, String name, String sourceDescription)
             throws IOException {
         return indexes.stream()
@@ -168,7 +183,7 @@ public final class IndexExport {
         return fetchHistory(gateway, "/_history?timeout=20s");
     }
 
-    public static RegionHistory fetchHomeHistory(RestTarget gateway) throws IOException {
+    static RegionHistory fetchHomeHistory(RestTarget gateway) throws IOException {
         return fetchHistory(gateway, "/_history/home");
     }
 

@@ -127,6 +127,27 @@ class IndexExportTest {
                 .hasMessageContainingAll("1 attribute updates, such as [edited]", "--allow-missing-deletes");
     }
 
+    @Test
+    void repeatsOnlyTheDeletionsOfIndexesFromTheSharedHistory() {
+        long sharedSeqNo = 5;
+        RegionHistory region = describeHistory(HISTORY, HEAD_SEQ_NO, Map.of("kept", 1L));
+        RegionHistory home = describeHistory(
+                HISTORY.appendEpoch(8, sharedSeqNo + 1),
+                HEAD_SEQ_NO,
+                Map.of("kept", 1L, "deleted", sharedSeqNo, "created", sharedSeqNo + 2));
+
+        assertThat(IndexExport.selectDeletedIndexNames(region, home, List.of("kept")))
+                .containsExactly("deleted");
+    }
+
+    private static RegionHistory describeHistory(History history, long watermark, Map<String, Long> indexIdsByName) {
+        var definition = Json.MAPPER.createObjectNode();
+        List<ServedIndex> indexes = indexIdsByName.entrySet().stream()
+                .map(index -> new ServedIndex(index.getValue(), index.getKey(), List.of(), definition, definition, 0L))
+                .toList();
+        return new RegionHistory("eu", watermark, history.epochs(), null, List.of(), List.of(), indexes, Map.of());
+    }
+
     private void setTailRecords(
             List<DocumentRecord.Delete> deletes, List<DocumentRecord.Put> puts, List<DocumentRecord.Update> updates) {
         tailPagesByRelay.put(
