@@ -745,3 +745,29 @@ An independent model read the five sections from "With bug 540" on, and the chan
 
 **The overload test's limits hold only in its window,** seconds 24 to 26. In a run of 45 s, the slowest response of that window took 982 ms. Four later seconds exceeded 1,000 ms, with up to 1,981, and no later second's maximum was below 770 ms.
 The test therefore does not show a quick refusal, nor the manual's wait of about 0.25 s. It does show that the other flow is unharmed: no index operation was refused, and from second 18 on none took over 20 ms.
+
+## The three weaker tests, and the simulation's writes and log group
+
+An independent model tester, who wrote none of the product, read these against `00d47870`, and the changes of existing tests from `fd6f0e5a` to `3c121561`. It made the changes in the second table, which have had no second reader.
+
+| file | verdict |
+| --- | --- |
+| `WriteChecker` | Stricter. Its three checks remain, and cover attribute updates too. A write is identified by its price in place of its source, which is as unique. It reads sources through the product's patch code, but computes each sum itself. |
+| `Workload` | As strict. The mix of types, the ids, the intervals and `checkSaved` are unchanged. Two of three updates are now scripts, and many index operations are attribute updates, so fewer puts race with a backfill. After a re-seed it releases one write hold, which would hide one needless hold. |
+| `LogGroup` | As strict. Commits and majorities are unchanged, and its new steps need a log node outside home or a readmitted one. `suspendRemovals` applies only where a scenario calls it. |
+| `ClusterSimulationTest` | Stricter. The 1,000 seeds keep both assertions. The deleted case skipped any seed that passed. |
+| `ChangeFeedIT`, `ChangeCacheTest`, `NodeLoadTest`, `DelayTrackerTest` | Cases are added, and a signature changed. |
+| `VectorSearchTest` | The same floors of recall, with more cases. Its exact scans have 1,000 documents, not 1,500, and it sets the cache ratio that is no longer the default. |
+| `VectorRebuildIT` | **Narrower, with the same assertions.** It has one index node and no replica, so no copy of a shard comes from a peer, and it restarts only that node. |
+| `RankingComparison` | As strict. It draws a deleted document in another way. |
+
+| test | change | verdict |
+| --- | --- | --- |
+| `refusesAnOverloadOfIncrementsQuicklyWithoutHarmToOtherWrites` | 400 ms from second 17 to 32, for 1,000 ms from 24 to 26. The lag and the other flow's latency are checked through second 32, the floor of throughput is 50,000, and the first 16 s have a limit of 3.5 s. | Stricter than its first draft's 600 ms. In a run of 50 s, no second from 17 on exceeded 305 ms. The peak before that was 3,195 ms, in second 12. |
+| `keepsPacedIncrementsNormalThatStartUnderTheInitialLimitOfALeader` | Its first 4 s have a limit of 2 s, and 50 ms applies after them, a second earlier. | The original check cannot hold while a region is silent, because the initial limit is meant to delay writes then. |
+| `doesNotDelayPacedIncrementsUnderANewLeaderOnceEveryRegionHasReported` | New: the same load and seed, with reports from both regions. | As strict as the original check: its 50 ms apply from the first bulk. |
+| `hedgesTheFirstReadsOfAnIdleGatewayThatHasNotDetectedAPause` | A second burst must meet the original 30 ms. | With `sendsNoCallToAnUnresponsiveNode`, as strict except for an idle gateway's first reads, which may take 80 ms. **That remains weaker, because the product is:** it is the cost of sparse heartbeats. |
+| `ClusterSimulationTest` | Every range of seeds has the minimum of exact reads. | Stricter. The log regions had 228 per seed, against 20; the zones were not run. |
+
+Two further checks were tried on 150 seeds with log regions, and not kept: that no write gets 400, and that each move of home finishes. Two seeds failed.
+In 1000000069, a log node at the target was drained during the move, which then rightly waits for an operator. The other was not examined, so both gaps remain.

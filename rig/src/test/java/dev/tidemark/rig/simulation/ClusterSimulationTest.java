@@ -14,33 +14,17 @@ class ClusterSimulationTest {
 
     @Test
     void keepsInvariantsAndConvergesForFixedSeeds() {
-        List<SeedRun> runs = new ArrayList<>();
-        new SeedRange(1, SEED_COUNT).runSeeds(Runtime.getRuntime().availableProcessors(), false, runs::add);
-
-        assertThat(runs.stream().filter(run -> run.failure() != null).map(SeedRun::describeFailure))
-                .isEmpty();
-        assertThat(runs.stream().mapToLong(SeedRun::exactReadCount).sum()).isGreaterThan(20L * SEED_COUNT);
+        checkSeeds(1, SEED_COUNT);
     }
 
     @Test
     void keepsInvariantsAndConvergesWithLogNodesInSeveralRegions() {
-        List<SeedRun> runs = new ArrayList<>();
-        new SeedRange(Scenario.FIRST_LOG_REGIONS_SEED, LOG_REGIONS_SEED_COUNT)
-                .runSeeds(Runtime.getRuntime().availableProcessors(), false, runs::add);
-
-        assertThat(runs.stream().filter(run -> run.failure() != null).map(SeedRun::describeFailure))
-                .isEmpty();
+        checkSeeds(Scenario.FIRST_LOG_REGIONS_SEED, LOG_REGIONS_SEED_COUNT);
     }
 
     @Test
     void keepsInvariantsAndReplacesLostNodesAndZonesUnattended() {
-        List<SeedRun> runs = new ArrayList<>();
-
-        new SeedRange(Scenario.FIRST_ZONES_SEED, ZONES_SEED_COUNT)
-                .runSeeds(Runtime.getRuntime().availableProcessors(), false, runs::add);
-
-        assertThat(runs.stream().filter(run -> run.failure() != null).map(SeedRun::describeFailure))
-                .isEmpty();
+        checkSeeds(Scenario.FIRST_ZONES_SEED, ZONES_SEED_COUNT);
     }
 
     @Test
@@ -51,5 +35,14 @@ class ClusterSimulationTest {
         assertThat(LongStream.rangeClosed(1, 8).mapToObj(seed -> SeedRun.runSeed(seed, true)))
                 .containsExactlyElementsOf(runs);
         assertThat(runs).map(SeedRun::fingerprint).doesNotHaveDuplicates();
+    }
+
+    private static void checkSeeds(long firstSeed, int seedCount) {
+        List<SeedRun> runs = new ArrayList<>();
+        new SeedRange(firstSeed, seedCount).runSeeds(Runtime.getRuntime().availableProcessors(), false, runs::add);
+
+        assertThat(runs.stream().filter(run -> run.failure() != null).map(SeedRun::describeFailure))
+                .isEmpty();
+        assertThat(runs.stream().mapToLong(SeedRun::exactReadCount).sum()).isGreaterThan(20L * seedCount);
     }
 }
