@@ -16,10 +16,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * <p>An index returns 503 once the point has passed one of its shards, so the point passes a shard only to keep another index fresh.
  * It therefore waits for every shard that is
  * about to reach it. During a catch-up no index is fresh, and a shard that is passed could not answer until the end, so the
- * point then waits for every shard that is neither lost nor passed already. {@code models/point_advance.pml} and {@code models/placement.pml} check this.
+ * point then waits for every shard that is neither lost nor passed already. The models {@code point_advance}, {@code placement} and {@code deletion_tick} check this.
  */
 final class CandidateSelector {
     /** What one shard says of one tick. An index has the last vote, in this order, that any of its shards has. */
@@ -54,7 +54,7 @@ final class CandidateSelector {
 
     private final String region;
     private final ReplicaTable table;
-    private final LongFunction<Optional<Catalog>> catalogs;
+    private final NavigableMap<Long, Catalog> catalogs;
     private final Tick point;
     private final Tick registerTick;
     private final RegionMode regionMode;
@@ -62,13 +62,14 @@ final class CandidateSelector {
     private final Map<ShardId, Map<String, ReplicaStatus>> liveReplicas = new HashMap<>();
 
     /**
+     * @param catalogs those that this relay knows, by position
      * @param registerTick this relay's register, which may have been published although {@code point} is older
      * @param modeByLag the mode that the lag implies; a gap in the log makes a short catch-up a long one
      */
     CandidateSelector(
             String region,
             ReplicaTable table,
-            LongFunction<Optional<Catalog>> catalogs,
+            NavigableMap<Long, Catalog> catalogs,
             Tick point,
             Tick registerTick,
             RegionMode modeByLag) {
@@ -122,18 +123,18 @@ final class CandidateSelector {
     }
 
     private Vote collectRegionVote(Tick tick, boolean awaitsDownNodes) {
-        Catalog catalog = catalogs.apply(tick.catalogSeqNo()).orElse(null);
+        Catalog catalog = catalogs.get(tick.catalogSeqNo());
         if (catalog == null) {
             return Vote.ABSTAINS;
         }
         // A cutover that the register has passed was complete when it was proposed, and cannot be taken back.
-        Optional<Catalog> pointCatalog = catalogs.apply(
-                        (tick.seqNo() < registerTick.seqNo() ? point : registerTick).catalogSeqNo())
-                .or(() -> catalogs.apply(point.catalogSeqNo()));
+        Optional<Catalog> pointCatalog = Optional.ofNullable(catalogs.getOrDefault(
+                (tick.seqNo() < registerTick.seqNo() ? point : registerTick).catalogSeqNo(),
+                catalogs.get(point.catalogSeqNo())));
         boolean held = catalog.indexes().isEmpty();
         boolean partiallyHeld = false;
         boolean abstained = false;
-        boolean passesCutover = false;
+        List<IndexMetadata> passedCutovers = new ArrayList<>();
         for (IndexMetadata index : catalog.indexes()) {
             Generation generation = index.getActiveGeneration(region);
             boolean switching = !isRestoredAfterPoint(index)
@@ -151,24 +152,45 @@ final class CandidateSelector {
             held |= vote == Vote.HOLDS && !shardVotes.contains(Vote.LOST);
             partiallyHeld |= vote == Vote.HOLDS || isRestoredAfterPoint(index);
             abstained |= vote == Vote.ABSTAINS;
-            passesCutover |= switching && vote == Vote.ABSTAINS;
+            if (switching && vote == Vote.ABSTAINS) {
+                passedCutovers.add(index);
+            }
         }
-        // Deleting an index with a live replica keeps it fresh, and frees disk space that other indexes may lack.
-        boolean deletesServedIndex = pointCatalog.stream()
-                .flatMap(served -> served.indexes().stream())
-                .filter(index -> catalog.findIndex(index.id())
-                        .filter(current ->
-                                current.restoreSeqNo() <= index.restoreSeqNo() || !isRestoredAfterPoint(current))
-                        .isEmpty())
-                .anyMatch(index -> liveReplicas.keySet().stream().anyMatch(shard -> shard.indexId() == index.id()));
         // An index that lacks a shard answers no search at the tick, so it does not justify passing another index.
         if (held || (partiallyHeld && !abstained)) {
             return Vote.HOLDS;
         }
-        // After a gap in the log, the first known tick of a re-seed's history can be a later one than the deletion's.
-        boolean isLateTickOfReseed =
-                catalog.history().reseedSeqNo() > point.seqNo() && tick.seqNo() > tick.catalogSeqNo() + 1;
-        return deletesServedIndex && !(passesCutover && isLateTickOfReseed) ? Vote.DELETES_INDEX : Vote.ABSTAINS;
+        // Deleting an index with a live replica keeps it fresh, and frees disk space that other indexes may lack.
+        boolean deletesServedIndex = pointCatalog.stream()
+                .flatMap(served -> served.indexes().stream())
+                .filter(index -> isDeleted(index, catalog))
+                .filter(index -> liveReplicas.keySet().stream().anyMatch(shard -> shard.indexId() == index.id()))
+                .anyMatch(index -> isDeletedAfterCutovers(index, passedCutovers, tick));
+        return deletesServedIndex ? Vote.DELETES_INDEX : Vote.ABSTAINS;
+    }
+
+    /** A restore does not undo the deletion for the replicas of {@code servedIndex}. */
+    private boolean isDeleted(IndexMetadata servedIndex, Catalog catalog) {
+        return catalog.findIndex(servedIndex.id())
+                .filter(current ->
+                        current.restoreSeqNo() <= servedIndex.restoreSeqNo() || !isRestoredAfterPoint(current))
+                .isEmpty();
+    }
+
+    /**
+     * Returns whether a catalog before {@code tick} has {@code deletedIndex} and the active generations of {@code switchingIndexes}. Only then
+     * does every tick after the deletion pass those cutovers. The first known tick proves nothing, because it may follow a gap.
+     */
+    private boolean isDeletedAfterCutovers(
+            IndexMetadata deletedIndex, List<IndexMetadata> switchingIndexes, Tick tick) {
+        return catalogs.headMap(tick.catalogSeqNo()).values().stream()
+                .filter(earlier -> !isDeleted(deletedIndex, earlier))
+                .anyMatch(earlier -> switchingIndexes.stream()
+                        .allMatch(index -> earlier.findIndex(index.id())
+                                .filter(found -> found.getActiveGeneration(region)
+                                                .publicNumber()
+                                        == index.getActiveGeneration(region).publicNumber())
+                                .isPresent()));
     }
 
     /** The backfill of a restored index can take hours, in which other indexes must stay fresh. So its shards begin as lost ones. */

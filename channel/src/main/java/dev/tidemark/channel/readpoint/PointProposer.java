@@ -73,7 +73,7 @@ final class PointProposer {
         CandidateSelector selector = new CandidateSelector(
                 context.node().region(),
                 replicas,
-                register.getStore()::findCatalog,
+                register.getStore().getCatalogs(),
                 point,
                 state.tick(),
                 getModeByLag(point));

@@ -9,6 +9,7 @@ import dev.tidemark.core.runtime.StateFile;
 import dev.tidemark.core.runtime.UnreadableFileException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -90,6 +91,11 @@ final class RegisterStore {
 
     Optional<Catalog> findCatalog(long seqNo) {
         return Optional.ofNullable(catalogs.get(seqNo));
+    }
+
+    /** Returns a view of the stored catalogs, by position. It lacks those of a gap in the log. */
+    NavigableMap<Long, Catalog> getCatalogs() {
+        return Collections.unmodifiableNavigableMap(catalogs);
     }
 
     void addCatalog(Catalog catalog) {

@@ -16,8 +16,12 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +29,9 @@ import org.junit.jupiter.api.Test;
 class CandidateSelectorTest {
     private static final long POINT = 3;
     private static final long CUTOVER = 20;
+
+    /** The position of a catalog at which no tick is known. */
+    private static final long INTERMEDIATE_SEQ_NO = 105;
 
     private final Simulation simulation = new Simulation(0);
     private final ReplicaTable table = new ReplicaTable(simulation.createLoop());
@@ -244,6 +251,25 @@ class CandidateSelectorTest {
     }
 
     @Test
+    void passesACutoverToALostShardForADeletionOnlyIfTheCutoverIsKnownToPrecedeIt() {
+        Optional<Catalog> deletionOnly = findCatalog(1);
+        Optional<Catalog> both = findCatalog(2);
+        reportOtherIndex(POINT);
+        Map<Long, Optional<Catalog>> known = new HashMap<>(Map.of(1L, findCatalog(1)));
+        catalogs = seqNo -> known.getOrDefault(seqNo, both);
+
+        known.put(INTERMEDIATE_SEQ_NO, Optional.empty());
+        assertThat(selectTickNumber(CUTOVER))
+                .as("first tick of a catalog after a gap")
+                .isEmpty();
+        assertThat(selectTickNumber(CUTOVER + 1)).as("later tick after a gap").isEmpty();
+        known.put(INTERMEDIATE_SEQ_NO, deletionOnly);
+        assertThat(selectTickNumber(CUTOVER)).as("deletion first").isEmpty();
+        known.put(INTERMEDIATE_SEQ_NO, findCatalog(2));
+        assertThat(selectTickNumber(CUTOVER)).as("cutover first").contains(CUTOVER);
+    }
+
+    @Test
     void doesNotPassTheDeletionOfAnIndexBeforeAnyReplicaHasReported() {
         Optional<Catalog> afterDeletion = findCatalog(1);
         hasOtherIndex = true;
@@ -307,10 +333,14 @@ class CandidateSelectorTest {
     }
 
     private CandidateSelector createSelector() {
+        NavigableMap<Long, Catalog> knownCatalogs = new TreeMap<>();
+        for (long seqNo : List.of(1L, INTERMEDIATE_SEQ_NO, createTick(CUTOVER).catalogSeqNo())) {
+            catalogs.apply(seqNo).ifPresent(catalog -> knownCatalogs.put(seqNo, catalog));
+        }
         return new CandidateSelector(
                 SimulatedRegion.REGION,
                 table,
-                catalogs,
+                knownCatalogs,
                 point,
                 registerTick,
                 catchingUp ? RegionMode.LONG_CATCH_UP : RegionMode.FRESH);
