@@ -40,12 +40,13 @@ record RecoveryPlanner(RegionSnapshot region, ShardId shard) {
         return region.findPeers(shard).values().stream().anyMatch(peer -> peer.getState() == State.FOLLOWING);
     }
 
-    /** Returns whether a live peer has not yet reported its replica, which may have commits. */
-    boolean hasUnreportedPeer() {
+    /** Returns whether a live peer has not yet opened its replica, which may have commits. */
+    boolean hasUnopenedPeer() {
         Map<String, ReplicaStatus> peers = region.findPeers(shard);
         return region.listPlacedNodes(shard).stream()
-                .anyMatch(node ->
-                        !node.equals(region.getNode().name()) && region.isLive(node) && !peers.containsKey(node));
+                .filter(node -> !node.equals(region.getNode().name()) && region.isLive(node))
+                .map(peers::get)
+                .anyMatch(peer -> peer == null || peer.phase() == ReplicaStatus.Phase.OPENING);
     }
 
     /** Returns whether a peer has a commit so far past {@code seqNo} that copying it beats replaying. */

@@ -351,11 +351,14 @@ final class ShardRecovery implements ShardApplier.Owner {
         }
         Commit prefetched = findPrefetchedCommit().orElse(null);
         boolean peerMayReturn = lastPeerNode != null && !region.isLive(lastPeerNode) && !region.isServed(shard);
-        // A restarted peer opens a generation that does not serve only once its serving replicas are current.
-        boolean peerMayHaveCommit =
-                !region.isServed(shard) && getBackfillPriority() == 0 && planner.hasUnreportedPeer();
-        boolean awaitsPeer = (planner.hasFollowingPeer() || peerMayReturn || peerMayHaveCommit)
-                && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos();
+        // A restarted peer opens a generation that does not serve up to 60 s after the others. Its timeout starts then.
+        boolean peerMayHaveCommit = !region.isServed(shard) && getBackfillPriority() == 0 && planner.hasUnopenedPeer();
+        if (peerMayHaveCommit) {
+            enterWaiting();
+        }
+        boolean awaitsPeer = peerMayHaveCommit
+                || ((planner.hasFollowingPeer() || peerMayReturn)
+                        && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos());
         boolean runsBackfill =
                 region.getLatestSeqNo() >= resumeSeqNo && planner.isBackfillRunner(getBackfillPriority());
         if (!awaitsPeer && runsBackfill && hasInterruptedLocalBackfill(region)) {

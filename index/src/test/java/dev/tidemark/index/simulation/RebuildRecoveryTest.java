@@ -309,6 +309,29 @@ class RebuildRecoveryTest extends RecoveryFixture {
     }
 
     @Test
+    void emptyReplicaWaitsForAPeerThatDefersOpeningTheBuiltShard() throws IOException {
+        beginRebuildWithPausedShard();
+        // The serving replica of b stays behind the point, so b defers the new generation after its restart.
+        region.relay.lagsByNode.put("b", 840L);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        region.startNode("b", region.crashNode("b"));
+        region.homeRequests.clear();
+        CompletableFuture<Void> discarded = region.processes
+                .get("a")
+                .manager()
+                .discardReplica(getTargetStatus("a").shard());
+        region.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(discarded).isCompleted();
+        assertThat(getTargetStatus("b").documentsDone()).isZero();
+
+        region.relay.lagsByNode.clear();
+        region.awaitCondition("the copy", () -> getTargetStatus("a").documentsDone() > 0);
+        assertThat(region.homeRequests)
+                .noneMatch(request -> request.sinceSeqNo() == 0
+                        && HashRange.ofShard(0, 2).contains(request.range().start()));
+    }
+
+    @Test
     void copyContinuesTheBackfillFromTheCommitOfItsLostPeer() throws IOException {
         region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
         region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 150);
