@@ -12,4 +12,4 @@ The region re-seeded on its return, and the write was lost.
 **Test.** `operator_recover_skips_region` failed once without the fix, and passed once with it. Its control was not run, and CI does not run it.
 
 **A suspicion that one run did not confirm.** A rebooted old home could elect a leader and begin a write hold before the fence arrives. Its `knownLossSeqNo` would then exceed the new home's, so no fence would apply.
-With the new log nodes stopped, no gateway showed a leader after 20 s. Once they ran again, both regions wrote to the new home. Only one of the three old log nodes had logged `is fenced` 20 s later, which is unexplained.
+With the new log nodes stopped, no gateway showed a leader after 20 s. Once they ran again, both regions wrote to the new home. Only one of the three old log nodes had logged `is fenced` 20 s later. [701](701-crashed-log-node-ignores-fence.md) explains that, and removes the suspected case.

@@ -1,10 +1,12 @@
-"""Bug 541, and docs/backup.md#restore-in-another-region: a cut-off home is restored in another region, and then returns.
+"""Bugs 541, 701 and 702, and docs/backup.md#restore-in-another-region: a cut-off home is restored in another region, and then returns.
 
 Expected: the region re-seeds from log nodes that its own history lacks, the old log nodes are fenced, and their export recovers
-every write that the new home has not replaced. With --control the old home is destroyed, and returns empty.
+every write that the new home has not replaced. With --control the old home is destroyed, and returns empty. With --crash its
+log nodes are killed during the cut, and return with stores that lack the unflushed writes.
 """
 
 import shutil
+import sys
 
 from harness import IS_CONTROL, Cluster, run_cli, run_reproduction, wait_until
 from homelog_support import get_data_directory
@@ -27,6 +29,7 @@ from operator_support import (
 )
 
 NEW_LOG_NODES = ["us-west-4", "us-west-5", "us-west-6"]
+IS_CRASH = "--crash" in sys.argv
 
 
 def write_prices(url: str, **prices_by_id: int | None) -> None:
@@ -65,6 +68,8 @@ def reproduce() -> list[str]:
             kill_nodes(cluster, LOG_NODES)
         else:
             write_prices(old_url, changed=3, added_late=3, rewritten=3, sold_late=None)
+            if IS_CRASH:
+                kill_nodes(cluster, LOG_NODES)
 
         # `local add` also starts the node.
         run_parallel(lambda node: cluster.run_local("add", node, "--region=us-west", "--roles=log"), NEW_LOG_NODES)
@@ -84,6 +89,8 @@ def reproduce() -> list[str]:
         if IS_CONTROL:
             start_nodes(cluster, LOG_NODES, "--wipe")
         else:
+            if IS_CRASH:
+                start_nodes(cluster, LOG_NODES)
             violations += recover_fenced_writes(cluster, url, old_leader)
             expected = dict(kept=1, changed=3, added_late=3, rewritten=4)
         for region_url in url, old_url:

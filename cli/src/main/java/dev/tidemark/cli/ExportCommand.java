@@ -95,8 +95,9 @@ final class ExportCommand implements Callable<Integer> {
         if (!Files.isDirectory(logDirectory)) {
             throw new IllegalArgumentException(dataDirectory + " is not the data directory of a log node");
         }
-        try (var _ = DataDirectory.lockDirectory(dataDirectory)) {
-            LogNodeExport export = new LogNodeExport(target, LogNodeContents.openDirectory(logDirectory), indexName);
+        try (var _ = DataDirectory.lockDirectory(dataDirectory);
+                LogNodeContents contents = LogNodeContents.openDirectory(logDirectory)) {
+            LogNodeExport export = new LogNodeExport(target, contents, indexName);
             writeFile(outputFile, export::writeRows, messages);
         }
     }

@@ -129,6 +129,10 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
                 entry.deltasBySeqNo(),
                 proposedRecords.takeRecords(entry),
                 receipts.encodeUpdate(entry)));
+        if (catalog.history().resumeSeqNo() != previous.catalog().history().resumeSeqNo()) {
+            // Without this catalog, a node that has crashed appears newly restored, and no later restore fences it.
+            writer.requestFlush();
+        }
         // Earlier, the shadow leader and its compilations would take a third of the CPU time of the catch-up.
         if (recovered && !leading) {
             var _ = shadowLeader.offerEntry(applied, entry);
@@ -142,15 +146,9 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
      */
     private Optional<Catalog> findCatalogAfter(LogEntry entry) {
         Batch batch = entry.batch();
-        Catalog catalog = batch.findCatalog().orElse(applied.catalog());
-        if (batch.firstSeqNo() == applied.seqNo() + 1
-                && catalog.seqNo() > 0
-                && catalog.history().epochs().getLast().id() == entry.epochId()
-                && (!batch.hasCatalog()
-                        || !catalog.history()
-                                .conflictsWith(
-                                        catalog.seqNo(), applied.catalog().history(), applied.seqNo()))) {
-            return Optional.of(catalog);
+        Optional<Catalog> catalog = entry.findCatalogAfter(applied);
+        if (catalog.isPresent()) {
+            return catalog;
         }
         String message = "the batch of epoch " + entry.epochId() + " at seqNo " + batch.firstSeqNo()
                 + " does not continue seqNo " + applied.seqNo();

@@ -23,6 +23,7 @@ import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.backup.Backup;
+import dev.tidemark.home.backup.LogNodeContents;
 import dev.tidemark.home.backup.LogNodeRestore;
 import dev.tidemark.home.backup.RestoredTopology;
 import dev.tidemark.home.consensus.CheckpointReader;
@@ -30,6 +31,7 @@ import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.LostHistoryGuard;
 import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.StoreCheckpoint;
 import dev.tidemark.protocol.home.BootstrapRequest;
 import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.protocol.home.CheckpointProtocol.Chunk;
@@ -343,12 +345,54 @@ class HomeRoleTest {
         assertEveryStoreCurrent();
         CommitPosition restored = callLeader(new CommitProbe(), true);
         assertThat(restored.seqNo()).isGreaterThan(lost.seqNo());
+        assertThat(restored.history().resumeSeqNo()).isStrictlyBetween(lost.seqNo(), restored.seqNo());
+        Path databaseDirectory =
+                DocumentStore.findDatabaseDirectory(directory.resolve("log-1").resolve(HomeRole.STORE_DIRECTORY));
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> StoreCheckpoint.readState(databaseDirectory)
+                                .catalog()
+                                .history()
+                                .resumeSeqNo()
+                        > 0);
         assertThat(lost.history().conflictsWith(lost.seqNo(), restored.history(), restored.seqNo()))
                 .isTrue();
         assertThat(lost.history().conflictsWith(backup.manifest().seqNo(), restored.history(), restored.seqNo()))
                 .isFalse();
         changeSender.sendChange(new ReleaseWriteHoldRequest(), TIMEOUT).join();
         updateAllDocuments();
+    }
+
+    @Test
+    void exportsTheWritesThatOnlyTheLogOfACrashedNodeHolds() throws Exception {
+        stopNode("log-1");
+        Path store = directory.resolve("log-1").resolve(HomeRole.STORE_DIRECTORY);
+        Path flushedStore = directory.resolve("flushed");
+        try (Stream<Path> paths = Files.walk(store)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, flushedStore.resolve(store.relativize(path)));
+            }
+        }
+        startLogNode("log-1");
+        updateAllDocuments();
+        assertEveryStoreCurrent();
+        stopNode("log-1");
+        IOUtils.rm(store);
+        Files.move(flushedStore, store);
+
+        assertThat(exportVersions("log-1")).hasSize(DOCUMENT_COUNT).containsOnly(2L);
+
+        IOUtils.rm(store);
+        Files.createDirectories(store.resolve("1"));
+        assertThat(exportVersions("log-1")).hasSize(DOCUMENT_COUNT).containsOnly(2L);
+    }
+
+    private List<Long> exportVersions(String node) throws IOException {
+        List<Long> versions = new ArrayList<>();
+        try (LogNodeContents contents = LogNodeContents.openDirectory(directory.resolve(node))) {
+            contents.scanDocuments(indexId, records -> records.forEach(record -> versions.add(record.version())));
+        }
+        return versions;
     }
 
     private CheckpointReader createLeaderReader() {

@@ -15,8 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param epochs in ascending order of {@code firstSeqNo}
  * @param reseedSeqNo the catalog record of the latest re-seed, or 0. It supersedes every earlier position of any
  *     history, and a log that has reached it serves no record at or before it.
+ * @param resumeSeqNo the position, from the wall clock, at which the first leader after a restore continued, or 0. It orders two restored groups.
  */
-public record History(List<Epoch> epochs, long reseedSeqNo) {
+public record History(
+        List<Epoch> epochs,
+        long reseedSeqNo,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long resumeSeqNo) {
     public static final History EMPTY = new History(List.of());
 
     /** The positions that a restore or a re-seed leaves unused without a clock: those of a year at 30,000 records per second. */
@@ -24,6 +28,18 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
 
     public History(List<Epoch> epochs) {
         this(epochs, 0);
+    }
+
+    public History(List<Epoch> epochs, long reseedSeqNo) {
+        this(epochs, reseedSeqNo, 0);
+    }
+
+    public History withReseedSeqNo(long seqNo) {
+        return new History(epochs, seqNo, resumeSeqNo);
+    }
+
+    public History withResumeSeqNo(long seqNo) {
+        return new History(epochs, reseedSeqNo, seqNo);
     }
 
     /**
@@ -122,7 +138,7 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
     }
 
     History appendEpoch(Epoch epoch) {
-        return new History(Stream.concat(epochs.stream(), Stream.of(epoch)).toList(), reseedSeqNo);
+        return new History(Stream.concat(epochs.stream(), Stream.of(epoch)).toList(), reseedSeqNo, resumeSeqNo);
     }
 
     public long getLastEpochId() {

@@ -20,7 +20,7 @@ public final class Membership {
     private volatile Topology topology;
 
     private volatile long storedSeqNo;
-    private volatile long knownLossSeqNo = Long.MAX_VALUE;
+    private volatile long resumeSeqNo = Long.MAX_VALUE;
     private boolean hasHomeCatalog;
 
     /**
@@ -89,13 +89,14 @@ public final class Membership {
     public synchronized void observeHomeCatalog(Catalog catalog) {
         hasHomeCatalog = catalog.seqNo() > 0;
         awaitsLeaderAfterRestore = catalog.history().endsWithRestore(catalog.seqNo() + 1);
-        knownLossSeqNo = hasHomeCatalog && !awaitsLeaderAfterRestore ? catalog.knownLossSeqNo() : Long.MAX_VALUE;
+        resumeSeqNo =
+                hasHomeCatalog && !awaitsLeaderAfterRestore ? catalog.history().resumeSeqNo() : Long.MAX_VALUE;
         acceptCatalog(catalog, true);
     }
 
-    /** Returns {@link Catalog#knownLossSeqNo} of the local log role, or the maximum while that is empty or awaits its first leader. A restore sets it to the wall clock. */
-    public long getKnownLossSeqNo() {
-        return knownLossSeqNo;
+    /** Returns {@link History#resumeSeqNo} of the local log role, or the maximum while that is empty or awaits its first leader. */
+    public long getResumeSeqNo() {
+        return resumeSeqNo;
     }
 
     /** Ends the precedence of the local log role, which no longer follows the log, until its next catalog. */

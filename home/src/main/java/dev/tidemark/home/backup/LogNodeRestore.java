@@ -40,15 +40,7 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, RestoredTopolo
         backup.copyFiles(checkpoint);
         AppliedState state;
         UUID groupId;
-        try (DocumentStore store = new DocumentStore(
-                directory.resolve(HomeRole.STORE_DIRECTORY),
-                config.topology(),
-                StoreCheckpoint.MEMORY_BYTES,
-                () -> {},
-                reason -> {
-                    throw new IllegalStateException(reason);
-                })) {
-            store.replaceState(checkpoint);
+        try (DocumentStore store = StoreCheckpoint.openStore(directory.resolve(HomeRole.STORE_DIRECTORY), checkpoint)) {
             Topology topology = nodes.createTopology(store.getState().catalog().topology(), config.topology());
             checkNode(node, topology);
             groupId = computeGroupId(topology);

@@ -64,8 +64,8 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
         long seqNo = History.computeUnusedSeqNo(knownSeqNo, clockSeqNo);
         int highestGeneration =
                 statuses.stream().flatMap(ReseedPlanner::streamGenerations).reduce(0, Math::max);
-        History history = new History(
-                current.extendHistory(epochId, seqNo, EpochCause.RESEED).epochs(), seqNo);
+        History history =
+                current.extendHistory(epochId, seqNo, EpochCause.RESEED).withReseedSeqNo(seqNo);
         Catalog reseeded =
                 current.withSeqNo(seqNo).withHistory(history).withTopology(renewVotingSets(current.topology(), seqNo));
         return new CatalogEditor(reseeded, seqNo, editor.replicaCountsByRegion()).replaceGenerations(highestGeneration);

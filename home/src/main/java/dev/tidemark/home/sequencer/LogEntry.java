@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.SourceDelta;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 
@@ -27,6 +29,20 @@ public record LogEntry(
         long epochId, int cost, Batch batch, Map<Long, SourceDelta> deltasBySeqNo, List<WriteReceipt> receipts) {
 
     private static final int FIRST_VERSION_WITH_RECEIPTS = 3;
+
+    /** Returns the catalog after this entry, or empty if the entry does not continue the position and the epoch of {@code applied}. */
+    public Optional<Catalog> findCatalogAfter(AppliedState applied) {
+        return Optional.of(batch.findCatalog().orElse(applied.catalog()))
+                .filter(catalog -> batch.firstSeqNo() == applied.seqNo() + 1
+                        && catalog.seqNo() > 0
+                        && catalog.history().getLastEpochId() == epochId
+                        && !(batch.hasCatalog()
+                                && catalog.history()
+                                        .conflictsWith(
+                                                catalog.seqNo(),
+                                                applied.catalog().history(),
+                                                applied.seqNo())));
+    }
 
     public byte[] encodeEntry() {
         Tick tick = batch.tick() == null ? Tick.ZERO : batch.tick();

@@ -128,6 +128,7 @@ public final class Proposer {
         if (catalog.history().endsWithRestore(applied.seqNo())) {
             nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
             catalog = catalog.withKnownLossSeqNo(nextSeqNo);
+            history = history.withResumeSeqNo(nextSeqNo);
         }
         epochCommitted = proposeCatalog(
                 catalog.withSeqNo(nextSeqNo)

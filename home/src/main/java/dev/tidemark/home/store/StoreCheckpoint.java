@@ -1,6 +1,7 @@
 package dev.tidemark.home.store;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
@@ -10,7 +11,7 @@ import org.apache.lucene.util.IOConsumer;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 
-/** Inspects a copy of a checkpoint without changing its files. */
+/** Opens a copy of a checkpoint outside a running node. Only {@link #openStore} changes its files. */
 public final class StoreCheckpoint {
     /** Enough for a store that is opened only to read or replace its {@link AppliedState}. */
     public static final long MEMORY_BYTES = 32 << 20;
@@ -18,6 +19,21 @@ public final class StoreCheckpoint {
     private static final int SCAN_BYTES = 4 << 20;
 
     private StoreCheckpoint() {}
+
+    /** Creates a store in {@code directory}, and moves {@code checkpointDirectory} into it. A corruption fails the call that finds it. */
+    public static DocumentStore openStore(Path directory, Path checkpointDirectory) {
+        DocumentStore store =
+                new DocumentStore(directory, new Topology("", List.of()), MEMORY_BYTES, () -> {}, reason -> {
+                    throw new IllegalStateException(reason);
+                });
+        try {
+            store.replaceState(checkpointDirectory);
+            return store;
+        } catch (RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
 
     /** Passes all documents and tombstones of an index in {@code directory} to {@code consumer}, a few megabytes at a time. */
     public static void scanDocuments(Path directory, long indexId, IOConsumer<List<DocumentRecord>> consumer)

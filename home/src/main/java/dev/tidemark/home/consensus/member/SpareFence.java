@@ -23,18 +23,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stops spare log nodes that can elect a second leader: those of a group that a restore has replaced, and those with disks on which
- * they were still the whole group.
+ * they were still the whole group. {@code models/restore_fence.pml} checks which of two groups is fenced.
  *
- * @param knownLossSeqNo that of the leader's catalog, which orders two restored groups
+ * @param resumeSeqNo that of the leader's catalog, which orders two restored groups
  */
-public record SpareFence(MemberIdentity leader, long term, long knownLossSeqNo) implements Message {
+public record SpareFence(MemberIdentity leader, long term, long resumeSeqNo) implements Message {
     private static final Logger LOG = LoggerFactory.getLogger(SpareFence.class);
 
     /** Sends a fence to each spare if {@code round} shows a working leader. */
     static void sendFences(RoleContext context, StatusRound round) {
-        long knownLossSeqNo = context.membership().getKnownLossSeqNo();
+        long resumeSeqNo = context.membership().getResumeSeqNo();
         round.findWorkingLeader().ifPresent(status -> {
-            SpareFence fence = new SpareFence(status.identity(), status.term(), knownLossSeqNo);
+            SpareFence fence = new SpareFence(status.identity(), status.term(), resumeSeqNo);
             for (String spare : context.getTopology().logMembership().spareNodes()) {
                 context.endpoint().send(new Address(spare, Role.LOG), Lane.CONTROL, fence);
             }
@@ -69,9 +69,11 @@ public record SpareFence(MemberIdentity leader, long term, long knownLossSeqNo) 
         String leaderNode = leader.id().node();
         Group leaderGroup = Objects.requireNonNull(leader.group());
         if (!group.equals(leaderGroup)) {
+            // A crash can leave the store without a catalog, unless it began with a restore.
             return Optional.of("a restore has replaced its group with the one that [" + leaderNode + "] leads")
                     .filter(_ -> RestoredGroup.isRestored(leaderGroup)
-                            && knownLossSeqNo > context.membership().getKnownLossSeqNo());
+                            && (!RestoredGroup.isRestored(group)
+                                    || resumeSeqNo > context.membership().getResumeSeqNo()));
         }
         return Optional.of("its disk is from before it became a spare of the group that [" + leaderNode + "] leads")
                 .filter(_ -> member != null && hasSecondLeader(member, context.getTopology()));

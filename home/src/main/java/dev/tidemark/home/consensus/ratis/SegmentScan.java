@@ -4,6 +4,7 @@ import dev.tidemark.core.runtime.StateFile.CorruptFileException;
 import dev.tidemark.home.consensus.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
@@ -25,6 +26,12 @@ record SegmentScan(
         @Nullable String error) {
     /** Verifies {@code bytes}, the contents of {@code segment}. */
     static SegmentScan scanEntries(LogSegmentFile segment, byte[] bytes, LogPosition durable) {
+        return scanEntries(segment, bytes, durable, _ -> {});
+    }
+
+    /** Also passes each valid entry to {@code consumer}. */
+    static SegmentScan scanEntries(
+            LogSegmentFile segment, byte[] bytes, LogPosition durable, Consumer<LogEntryProto> consumer) {
         int headerLength = SegmentedRaftLogFormat.getHeaderLength();
         long nextIndex = segment.firstIndex();
         if (bytes.length < headerLength || SegmentedRaftLogFormat.matchHeader(bytes, 0, headerLength) < headerLength) {
@@ -50,6 +57,7 @@ record SegmentScan(
                         segment.path().toString(), "expected index " + nextIndex + ", got " + entry.getIndex());
             }
             containsDurable |= entry.getIndex() == durable.index() && entry.getTerm() == durable.term();
+            consumer.accept(entry);
             offset = buffer.position();
             nextIndex++;
         }

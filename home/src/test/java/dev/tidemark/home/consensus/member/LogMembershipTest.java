@@ -159,13 +159,7 @@ class LogMembershipTest {
     @Test
     void excludesARestoredNodeOnlyIfItWasNoMemberOfTheUnknownLeadersGroup(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 1)) {
-            ListStateMachine state =
-                    new ListStateMachine(cluster.getDirectory("log0").resolve("state"));
-            state.applyEntry(RestoredGroup.POSITION, new byte[0]);
-            state.requestFlush();
-            new RestoredGroup(new UUID(1, 2), cluster.getTopology())
-                    .writeMemberFiles("log0", cluster.getLogDirectory("log0"));
-            cluster.startAll();
+            startRestoredNode(cluster);
 
             assertThat(pollAsUnknownLeader(cluster.getNode("log0"), List.of("log0", "log9")))
                     .isNotEqualTo(MemberStatus.Activity.INACTIVE);
@@ -175,26 +169,32 @@ class LogMembershipTest {
     }
 
     @Test
-    void fencesANodeOnlyForARestoreAfterItsOwn(@TempDir Path directory) throws IOException {
+    void fencesARestoredNodeOnlyForARestoreAfterItsOwn(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            startRestoredNode(cluster);
+            cluster.awaitLeader()
+                    .context()
+                    .membership()
+                    .observeHomeCatalog(Catalog.create(
+                                    1,
+                                    History.EMPTY.withResumeSeqNo(100),
+                                    cluster.getTopology(),
+                                    List.of(),
+                                    Settings.DEFAULTS)
+                            .withKnownLossSeqNo(200));
+
+            assertThat(sendFence(cluster, directory, 99)).isEqualTo(MemberStatus.Activity.LEADING);
+            assertThat(sendFence(cluster, directory, 101)).isEqualTo(MemberStatus.Activity.INACTIVE);
+        }
+    }
+
+    @Test
+    void fencesAnOriginalNodeWithoutACatalogAndKeepsTheFenceAfterACrash(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 1)) {
             cluster.startAll();
-            Node node = cluster.awaitLeader();
-            node.context()
-                    .membership()
-                    .observeHomeCatalog(
-                            Catalog.create(1, History.EMPTY, cluster.getTopology(), List.of(), Settings.DEFAULTS)
-                                    .withKnownLossSeqNo(100));
-            new RestoredGroup(new UUID(1, 2), cluster.getTopology())
-                    .writeMemberFiles("log0", directory.resolve("restored"));
-            MemberIdentity leader = new LogStorage(directory.resolve("restored"))
-                    .readIdentity(RestoredGroup.POSITION)
-                    .orElseThrow();
-            var endpoint = node.context().endpoint();
+            cluster.awaitLeader();
 
-            endpoint.send(endpoint.getAddress(), Lane.CONTROL, new SpareFence(leader, 1, 99));
-            assertThat(cluster.getStatus("log0").activity()).isEqualTo(MemberStatus.Activity.LEADING);
-            endpoint.send(endpoint.getAddress(), Lane.CONTROL, new SpareFence(leader, 1, 101));
-            assertThat(cluster.getStatus("log0").activity()).isEqualTo(MemberStatus.Activity.INACTIVE);
+            assertThat(sendFence(cluster, directory, 1)).isEqualTo(MemberStatus.Activity.INACTIVE);
 
             cluster.killNode("log0");
             cluster.startNode("log0");
@@ -203,6 +203,29 @@ class LogMembershipTest {
                             .findHistoryConflict())
                     .isPresent();
         }
+    }
+
+    /** Returns the activity of {@code log0} after a fence from the leader of another restored group. */
+    private static MemberStatus.Activity sendFence(LogCluster cluster, Path directory, long resumeSeqNo)
+            throws IOException {
+        Path leaderDirectory = directory.resolve("restored-" + resumeSeqNo);
+        new RestoredGroup(new UUID(5, 6), cluster.getTopology()).writeMemberFiles("log0", leaderDirectory);
+        MemberIdentity leader = new LogStorage(leaderDirectory)
+                .readIdentity(RestoredGroup.POSITION)
+                .orElseThrow();
+        var endpoint = cluster.getNode("log0").context().endpoint();
+        endpoint.send(endpoint.getAddress(), Lane.CONTROL, new SpareFence(leader, 1, resumeSeqNo));
+        return cluster.getStatus("log0").activity();
+    }
+
+    private static void startRestoredNode(LogCluster cluster) throws IOException {
+        ListStateMachine state =
+                new ListStateMachine(cluster.getDirectory("log0").resolve("state"));
+        state.applyEntry(RestoredGroup.POSITION, new byte[0]);
+        state.requestFlush();
+        new RestoredGroup(new UUID(1, 2), cluster.getTopology())
+                .writeMemberFiles("log0", cluster.getLogDirectory("log0"));
+        cluster.startAll();
     }
 
     private static MemberStatus.Activity pollAsUnknownLeader(Node node, List<String> memberNodes) {
