@@ -23,5 +23,6 @@ A replaced node that returns meanwhile still becomes a spare; before, the group 
 
 **Tests.** `node_replacement.pml` with `LOG`, whose flags `ADMIT_FIRST` and `EARLY_SPARE` are the old rules; `LogMembershipTest.survivesTheLossOfASuccessorAsSoonAsItIsAMember`; `ReplacementPolicyTest`.
 The simulated group makes the same exchange. `ZonesIT` keeps its limits, and now prints health, the nodes and the shards on a timeout.
+It then passed eight times in a row: three on two cores, and five on four cores with the default timers. It had also passed both runs there before the fix, so the model and the unit test are the stronger evidence.
 
 **Not changed.** A drain of a running log node still admits its successor first. The node shows as `draining` until it has left.

@@ -3,7 +3,7 @@
 **Found by** reading, after one run in which only one of three old log nodes had logged `is fenced` ([650](650-recover-skips-region-with-log-node.md)). No release had it.
 
 **Cause.** A node accepted a fence only if the leader's `knownLossSeqNo` exceeded that of its own catalog, and without a catalog it accepted none. The store has no write-ahead log, so a crash before its first flush leaves it without one.
-A backup flushes the store of one node, which is the likely reason for one in three. The other two were a majority: cut off again, they could have elected a leader and saved writes.
+A backup flushes the store of one node. In a second run without the fix, exactly that node was fenced. The other two were a majority: cut off again, they could have elected a leader and saved writes.
 
 The model found a second defect. A write hold raises `knownLossSeqNo` to the clock, so an old home that began one after the restore was never fenced. If it came from an earlier restore, it could fence the new home.
 
@@ -12,6 +12,6 @@ The model found a second defect. A write hold raises `knownLossSeqNo` to the clo
 - Two restored groups compare `History.resumeSeqNo`, which only a group's first leader sets. Each node flushes its store when it applies that catalog.
 
 **Tests.** `models/restore_fence.pml`, whose flags `RANK_ALWAYS` and `HOLD_RAISES` are the old rule; `LogMembershipTest.fencesAnOriginalNodeWithoutACatalogAndKeepsTheFenceAfterACrash` and
-`fencesARestoredNodeOnlyForARestoreAfterItsOwn`; `operator_restore_in_another_region --crash` on real processes.
+`fencesARestoredNodeOnlyForARestoreAfterItsOwn`; `operator_restore_in_another_region --crash` on real processes, which failed once without the fix and passed once with it.
 
 **Limits.** Two restores are ordered by two machines' clocks. Old log nodes that are emptied and bootstrapped again are fenced too, although their group is the newer one.

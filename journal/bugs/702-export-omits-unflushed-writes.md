@@ -11,4 +11,4 @@ The manual's next step deletes the only copy.
 
 **Rejected.** Applying the log when the node is fenced: its channel would serve uncommitted records to the region.
 
-**Tests.** `HomeRoleTest.exportsTheWritesThatOnlyTheLogOfACrashedNodeHolds`; `operator_restore_in_another_region --crash` on real processes.
+**Tests.** `HomeRoleTest.exportsTheWritesThatOnlyTheLogOfACrashedNodeHolds`; `operator_restore_in_another_region --crash` passed once on real processes. Without the fixes it stops at 701, before the export.
