@@ -91,8 +91,12 @@ public final class Analyzers {
         reader.listProperties("char_filter")
                 .forEach(entry -> createComponent("char_filter", entry.getKey(), this::createCharacterFilter));
         reader.listProperties("filter")
-                .forEach(entry ->
-                        createChain(List.of(), AnalysisComponents.Source.KEYWORD, List.of(entry.getKey()), false));
+                .forEach(entry -> createChain(
+                        List.of(),
+                        AnalysisComponents.Source.KEYWORD,
+                        List.of(entry.getKey()),
+                        false,
+                        synonyms.createValidator()));
         reader.listProperties("analyzer").forEach(entry -> getAnalyzer(entry.getKey()));
         normalizers.put("lowercase", new AnalysisChain(List.of(), KeywordTokenizer::new, LOWERCASE, LOWERCASE));
         reader.listProperties("normalizer")
@@ -235,7 +239,8 @@ public final class Analyzers {
                         createComponent(
                                 "tokenizer", definition.getString("tokenizer"), AnalysisComponents::createTokenizer),
                         definition.listStrings("filter"),
-                        false);
+                        false,
+                        synonyms);
             case "standard" -> {
                 StandardAnalyzer analyzer =
                         new StandardAnalyzer(AnalysisComponents.getStopWords(definition, "_none_", false));
@@ -285,7 +290,8 @@ public final class Analyzers {
                 throw definition.createError("cannot use the filter [" + name + "], which may not yield one token");
             }
         }
-        return createChain(definition.listStrings("char_filter"), AnalysisComponents.Source.KEYWORD, filterNames, true);
+        return createChain(
+                definition.listStrings("char_filter"), AnalysisComponents.Source.KEYWORD, filterNames, true, synonyms);
     }
 
     private static boolean isNormalizingFilter(String type) {
@@ -296,7 +302,8 @@ public final class Analyzers {
             List<String> characterFilterNames,
             AnalysisComponents.Source tokenizer,
             List<String> filterNames,
-            boolean isNormalizer) {
+            boolean isNormalizer,
+            SynonymCompiler synonymCompiler) {
         List<Filter<Reader>> characterFilters = characterFilterNames.stream()
                 .map(name -> characterFiltersByName.computeIfAbsent(
                         name, _ -> createComponent("char_filter", name, this::createCharacterFilter)))
@@ -314,7 +321,8 @@ public final class Analyzers {
                 Function<String, Filter<TokenStream>> factory = _ -> createComponent(
                         "filter",
                         name,
-                        definition -> AnalysisComponents.createTokenFilter(definition, precedingChain, synonyms));
+                        definition ->
+                                AnalysisComponents.createTokenFilter(definition, precedingChain, synonymCompiler));
                 // The rules of a synonym filter depend on the filters before it.
                 filters.add(hasSynonyms ? factory.apply(name) : tokenFiltersByName.computeIfAbsent(name, factory));
                 String type = parameters.path("type").asString(name);

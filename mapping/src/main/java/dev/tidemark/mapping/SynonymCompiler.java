@@ -5,9 +5,7 @@ import dev.tidemark.mapping.AnalysisChain.Filter;
 import java.io.IOException;
 import java.io.StringReader;
 import java.text.ParseException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
@@ -23,10 +21,21 @@ final class SynonymCompiler {
     private static final long STEPS_PER_CHARACTER = 8;
 
     private final AtomicLong remainingPairCount;
+    private final boolean validatesOnly;
 
     /** Version 1 had no limit, and its generations must still open. */
     SynonymCompiler(int indexingVersion) {
-        remainingPairCount = new AtomicLong(indexingVersion >= 2 ? MAX_PAIR_COUNT : Long.MAX_VALUE);
+        this(new AtomicLong(indexingVersion >= 2 ? MAX_PAIR_COUNT : Long.MAX_VALUE), false);
+    }
+
+    private SynonymCompiler(AtomicLong remainingPairCount, boolean validatesOnly) {
+        this.remainingPairCount = remainingPairCount;
+        this.validatesOnly = validatesOnly;
+    }
+
+    /** Returns a compiler for a chain that is never run. It applies the same limits, but its filters replace nothing. */
+    SynonymCompiler createValidator() {
+        return new SynonymCompiler(remainingPairCount, true);
     }
 
     /** {@code precedingChain} analyzes the rules. */
@@ -42,17 +51,18 @@ final class SynonymCompiler {
         AnalysisBudget.getCurrent().chargeSteps(STEPS_PER_CHARACTER * text.length());
         try {
             parser.parse(new StringReader(text));
-            SynonymMap synonyms = parser.build();
-            if (synonyms.fst == null) {
+            SynonymMapBuilder builder = parser.builder;
+            if (builder.isEmpty()) {
                 return new Filter<>(UnaryOperator.identity());
             }
-            return new Filter<TokenStream>(
-                            graph
-                                    ? input -> new SynonymGraphFilter(input, synonyms, false)
-                                    : input -> new org.apache.lucene.analysis.synonym.SynonymFilter(
-                                            input, synonyms, false),
-                            1.0 + parser.maxOutputLength)
-                    .withWeight(synonyms.maxHorizontalContext);
+            UnaryOperator<TokenStream> factory = UnaryOperator.identity();
+            if (!validatesOnly) {
+                SynonymMap synonyms = builder.buildMap();
+                factory = graph
+                        ? input -> new SynonymGraphFilter(input, synonyms, false)
+                        : input -> new org.apache.lucene.analysis.synonym.SynonymFilter(input, synonyms, false);
+            }
+            return new Filter<>(factory, 1.0 + builder.getMaxOutputLength()).withWeight(builder.getMaxWordCount());
         } catch (IOException | ParseException e) {
             throw definition.createError("has invalid [synonyms]: " + e.getMessage() + ": " + e.getCause());
         }
@@ -61,10 +71,7 @@ final class SynonymCompiler {
     /** Counts the pairs that the rules expand to. */
     private final class RuleParser extends SolrSynonymParser {
         private final JsonObjectReader definition;
-        private final Map<String, Long> outputLengths = new HashMap<>();
-
-        /** The most characters, and so at least the most tokens, that replace one input. */
-        private long maxOutputLength;
+        private final SynonymMapBuilder builder = new SynonymMapBuilder();
 
         RuleParser(JsonObjectReader definition, Analyzer analyzer) {
             super(true, definition.getBoolean("expand", true), analyzer);
@@ -78,9 +85,7 @@ final class SynonymCompiler {
                         + " pairs of synonyms; a list of n equivalent words is n * (n - 1) pairs, or n with"
                         + " [expand: false], and counts once more for each analyzer that uses it");
             }
-            maxOutputLength =
-                    Math.max(maxOutputLength, outputLengths.merge(input.toString(), (long) output.length, Long::sum));
-            super.add(input, output, includeOriginal);
+            builder.addPair(input, output, includeOriginal);
         }
     }
 }
