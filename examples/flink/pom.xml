@@ -57,7 +57,9 @@
         <artifactId>exec-maven-plugin</artifactId>
         <version>3.5.0</version>
         <configuration>
-          <mainClass>FlinkFeed</mainClass>
+          <!-- Flink's embedded cluster loads the job from the JVM's own class path. -->
+          <executable>${java.home}/bin/java</executable>
+          <commandlineArgs>-cp %classpath FlinkFeed ${feed.args}</commandlineArgs>
         </configuration>
       </plugin>
     </plugins>

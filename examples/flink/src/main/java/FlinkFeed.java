@@ -10,7 +10,7 @@ import org.apache.flink.util.Collector;
  * Writes the active listings of a changelog through Flink's OpenSearch SQL sink. The sink sends an edit as a delete and
  * an upsert, so the index needs the setting {@code allow_recreate: always}.
  *
- * <p>Arguments: URL INDEX LISTING_COUNT
+ * <p>Run it with {@code mvn compile exec:exec -Dfeed.args="URL INDEX LISTING_COUNT"}.
  */
 public class FlinkFeed {
     public static void main(String[] arguments) throws Exception {

@@ -19,7 +19,7 @@ import org.hibernate.search.mapper.pojo.mapping.definition.annotation.KeywordFie
 /**
  * Indexes and searches an entity through Hibernate Search's Elasticsearch backend.
  *
- * <p>Arguments: URL LISTING_COUNT
+ * <p>Run it with {@code mvn compile exec:java -Dexec.args="URL LISTING_COUNT"}. It replaces the index of {@code item-read}.
  */
 public class HibernateShop {
     @Entity(name = "Item")

@@ -109,7 +109,7 @@ class ClientExamplesIT {
         copyExample("flink", "pom.xml", "src/main/java/FlinkFeed.java");
         cluster.createIndex("flink-default", "{}");
 
-        assertThatThrownBy(() -> runMainClass(maven, homeUrl + " flink-default 8"))
+        assertThatThrownBy(() -> runFlinkJob(maven, "flink-default", 8))
                 .hasMessageContaining("document_deleted_exception")
                 .hasMessageContaining("[allow_recreate: always]");
     }
@@ -125,7 +125,7 @@ class ClientExamplesIT {
                 {"settings": {"allow_recreate": "always"},
                  "mappings": {"properties": {"id": {"type": "long"}, "price": {"type": "integer"}}}}""");
 
-        System.out.println(runMainClass(maven, homeUrl + " " + index + " " + listingCount));
+        System.out.println(runFlinkJob(maven, index, listingCount));
 
         cluster.execute("us-west", "POST", "/" + index + "/_refresh", "");
         JsonNode buckets = cluster.execute("us-west", "POST", "/" + index + "/_search", """
@@ -175,6 +175,11 @@ class ClientExamplesIT {
 
         System.out.println(output);
         assertThat(output).containsPattern("Replayed everything: \\d+ changes, " + listingCount * 3 / 4 + " documents");
+    }
+
+    private String runFlinkJob(String maven, String index, int listingCount) throws IOException, InterruptedException {
+        String arguments = homeUrl + " " + index + " " + listingCount;
+        return runCommand(maven, "-B", "-q", "compile", "exec:exec", "-Dfeed.args=" + arguments);
     }
 
     private String runMainClass(String maven, String arguments) throws IOException, InterruptedException {
