@@ -143,7 +143,8 @@ class IndexExportTest {
     private static RegionHistory describeHistory(History history, long watermark, Map<String, Long> indexIdsByName) {
         var definition = Json.MAPPER.createObjectNode();
         List<ServedIndex> indexes = indexIdsByName.entrySet().stream()
-                .map(index -> new ServedIndex(index.getValue(), index.getKey(), List.of(), definition, definition, 0L))
+                .map(index -> new ServedIndex(
+                        index.getValue(), index.getKey(), List.of(), definition, definition, 0L, Map.of()))
                 .toList();
         return new RegionHistory("eu", watermark, history.epochs(), null, List.of(), List.of(), indexes, Map.of());
     }
