@@ -771,3 +771,9 @@ An independent model tester, who wrote none of the product, read these against `
 
 Two further checks were tried on 150 seeds with log regions, and not kept: that no write gets 400, and that each move of home finishes. Two seeds failed.
 In 1000000069, a log node at the target was drained during the move, which then rightly waits for an operator. The other was not examined, so both gaps remain.
+
+## The scheduler's minimum shares
+`CpuSchedulerTest` follows [the new rules](rebuild-under-load.md). No second reader has checked this.
+
+- Background work beside delayed searches must now stay under 1/16 of a core, in place of a quarter. It is measured over 0.03 s of CPU time, in place of 0.1.
+- `largeMergeOfARebuildSleepsBesideItsLiveStreamAlthoughCoresAreIdle` demanded a cause of bug 821, and is replaced by its opposite. No test covers that such a merge still waits on a saturated node.

@@ -16,7 +16,7 @@ Every run starts from a clone of the template, with hard links, so both director
 | scenario | event, `--event-at` seconds after the warm-up |
 | --- | --- |
 | `steady` | None. Raise `--search-rate` for an overload. |
-| `rebuild` | A rebuild to twice the shards and another analyzer |
+| `rebuild` | A rebuild to `--rebuild-shards`, or twice the shards, and another analyzer |
 | `paused-copy` | The same rebuild. 10 s later, one index node is paused for `--pause` seconds. |
 | `resumed-gateway` | One gateway is paused for `--pause` seconds, and then releases its writes at once. |
 

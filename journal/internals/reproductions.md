@@ -33,6 +33,7 @@ Scripts that judge lag need cores of their own. End a script with SIGTERM, never
 | file | what it does |
 | --- | --- |
 | `five_region_campaign.py` | Over 100 random faults in five regions at once, beside `bench` and the audit, with the limit of 3 s |
+| `five_region_slow_campaign.py` | The same with slow CPUs, slow disks and kills, while the links to home lose 0.1 or 1% of their packets |
 | `history_recorder.py`, `history_checker.py` | Record clients under random faults, and check the record against the promises |
 | `partition_campaign.py` | The same clients under random cuts between any two nodes |
 | `library_power_loss_campaign.py SEED SECONDS` | Random power losses under writes, on loop volumes |

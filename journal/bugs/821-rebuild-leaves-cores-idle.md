@@ -1,0 +1,11 @@
+# 821. A rebuild took over eight minutes beside idle cores
+
+**Found by** the [whole peak](../marketplace-peak.md) on separate machines.
+
+**How it showed.** Shards of 6.7 million listings took up to 450 s, on nodes with 3.5 idle cores. Their copies then needed another minute.
+
+**Causes.** One thread indexed a shard's chunks and its live records. A large merge slept beside live records although cores were idle. Copies fetched 57 MB/s.
+
+**Fix.** See [rebuild-under-load.md](../rebuild-under-load.md).
+
+**Tests.** `ParallelLoadTest`, and `CpuSchedulerTest.largeMergeOfARebuildUsesAnIdleCoreBesideItsLiveStream`. No test covers the rate of a copy.
