@@ -124,6 +124,7 @@ final class SegmentLoader {
         notifyAll();
     }
 
+    @SuppressWarnings("WaitNotInLoop") // Each caller has the loop.
     private void awaitChange() throws InterruptedIOException {
         try {
             wait();
