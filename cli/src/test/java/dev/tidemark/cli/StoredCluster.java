@@ -21,7 +21,10 @@ final class StoredCluster {
     static final Path ARCHIVE_DIRECTORY = Path.of("src", "test", "resources");
 
     /** The archive of the formats that this build writes. */
-    static final String CURRENT_ARCHIVE = "stored-cluster-4.zip";
+    static final String CURRENT_ARCHIVE = "stored-cluster-0.4.0.zip";
+
+    /** The archives with external versions and a retained index. */
+    static final List<String> VERSION_4_ARCHIVES = List.of("stored-cluster-4.zip", CURRENT_ARCHIVE);
 
     static final String BACKUP_DIRECTORY = "backup";
 
@@ -37,6 +40,11 @@ final class StoredCluster {
 
     /** As {@link #VERSIONED_INDEX}, but deleted and retained. */
     static final String DELETED_INDEX = "deleted";
+
+    /** Has variants, vectors, and a counter whose increments are in an update file. */
+    static final String PRODUCT_INDEX = "products";
+
+    static final int PRODUCT_COUNT = 20;
 
     static final String ALIAS = "shop";
     static final String INDEX = "listings";
@@ -153,5 +161,11 @@ final class StoredCluster {
         return """
                 {"title":"oak tables %1$d","brand":"brand-%2$d","price":%3$d,"rating":%1$d.5,"sold":%4$b,\
                 "created":1700000000%1$03d,"location":{"lat":%2$d,"lon":10},"padding":"%5$s"}""".formatted(id, id % 4, price, id % 2 == 0, id < UNPADDED_COUNT ? "" : PADDING);
+    }
+
+    /** Only the product 3 has a variant of size M that costs under 30. */
+    static String createProductSource(int id, int viewCount) {
+        return """
+                {"views":%d,"embedding":[%d.5,1.0],"variants":[{"size":"M","price":%d},{"size":"L","price":10}]}""".formatted(viewCount, id, id == 3 ? 20 : 40);
     }
 }

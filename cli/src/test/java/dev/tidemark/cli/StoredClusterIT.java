@@ -48,6 +48,7 @@ class StoredClusterIT {
                 "stored-cluster-0.2.0.zip",
                 "stored-cluster-0.3.0.zip",
                 "stored-cluster-0.3.0-2.zip",
+                "stored-cluster-4.zip",
                 StoredCluster.CURRENT_ARCHIVE
             })
     void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
@@ -58,8 +59,11 @@ class StoredClusterIT {
             checkFieldTypes(cluster);
             cluster.verifyReplicas(INDEX);
             checkWrites(cluster);
-            if (archiveName.equals(StoredCluster.CURRENT_ARCHIVE)) {
+            if (StoredCluster.VERSION_4_ARCHIVES.contains(archiveName)) {
                 checkExternalVersion(cluster, StoredCluster.VERSIONED_INDEX);
+            }
+            if (archiveName.equals(StoredCluster.CURRENT_ARCHIVE)) {
+                checkProducts(cluster);
             }
             checkBackup(cluster.getProcesses());
             // A node replaces a file that it cannot read from its peers, which the checks above would not notice.
@@ -69,14 +73,14 @@ class StoredClusterIT {
                                 line -> line.matches("(?i).*(corrupt|discard|starts a backfill|copies the commit).*"))
                         .isEmpty();
             }
-            if (archiveName.equals(StoredCluster.CURRENT_ARCHIVE)) {
+            if (StoredCluster.VERSION_4_ARCHIVES.contains(archiveName)) {
                 checkDeletedIndex(cluster);
             }
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"stored-cluster-0.3.0-2.zip", StoredCluster.CURRENT_ARCHIVE})
+    @ValueSource(strings = {"stored-cluster-0.3.0-2.zip", "stored-cluster-4.zip", StoredCluster.CURRENT_ARCHIVE})
     void readsTheComponentsThatRaisedNoFormatVersion(String archiveName) throws IOException {
         Path directory = extractArchive(archiveName);
         Catalog catalog = Backup.openBackup(directory.resolve(StoredCluster.TWO_REGION_BACKUP_DIRECTORY))
@@ -161,6 +165,21 @@ class StoredClusterIT {
         assertThat(response.requiredAt("/hits/hits").findValuesAsString("_id")).containsExactly("16", "12");
         assertThat(response.requiredAt("/aggregations/brands/buckets").toString())
                 .isEqualTo("[{\"key\":\"brand-0\",\"doc_count\":2}]");
+    }
+
+    private static void checkProducts(TestCluster cluster) throws IOException {
+        cluster.verifyReplicas(StoredCluster.PRODUCT_INDEX);
+        for (String query : List.of(
+                "{\"term\": {\"views\": 7}}", "{\"knn\": {\"embedding\": {\"vector\": [3.4, 1], \"k\": 1}}}", """
+                {"nested": {"path": "variants", "query": {"bool": {"filter": [
+                  {"term": {"variants.size": "M"}}, {"range": {"variants.price": {"lt": 30}}}]}}}}""")) {
+            JsonNode response = cluster.execute(
+                    HOME, "POST", "/" + StoredCluster.PRODUCT_INDEX + "/_search", "{\"query\": " + query + "}");
+            assertThat(response.requiredAt("/hits/hits").findValues("_source"))
+                    .as(query)
+                    .map(JsonNode::toString)
+                    .containsExactly(StoredCluster.createProductSource(3, 7));
+        }
     }
 
     private static void checkWrites(TestCluster cluster) throws IOException {

@@ -41,6 +41,8 @@ class StoredClusterWriter {
         createTwoRegionBackup(directory.resolve(StoredCluster.TWO_REGION_BACKUP_DIRECTORY));
         try (TestCluster cluster = StoredCluster.startCluster(directory)) {
             LocalCluster processes = cluster.getProcesses();
+            // It comes first, so that no other index has written an update file.
+            createProductIndex(cluster, directory);
             cluster.createIndex(INDEX, StoredCluster.FIRST_LAYOUT);
             sendWrites(cluster, StoredCluster.listLoadWrites());
             // The store samples the live sources for its dictionary, so the padded ones must reach it before their
@@ -71,6 +73,24 @@ class StoredClusterWriter {
                 cluster.getProcesses().getEndpoints().getRegion(HOME).gateways().getFirst();
         assertThat(Tidemark.createCommandLine().execute("backup", "--url=" + url, "--to=" + backupDirectory))
                 .isZero();
+    }
+
+    private static void createProductIndex(TestCluster cluster, Path directory) throws IOException {
+        String index = StoredCluster.PRODUCT_INDEX;
+        cluster.createIndex(index, StoredCluster.FIRST_LAYOUT);
+        for (int id = 0; id < StoredCluster.PRODUCT_COUNT; id++) {
+            cluster.execute(HOME, "PUT", "/" + index + "/_doc/" + id, StoredCluster.createProductSource(id, 0));
+        }
+        cluster.execute(HOME, "POST", "/" + index + "/_rebuild", """
+                {"mappings": {"dynamic": false, "properties": {"title": {"type": "text"},
+                  "views": {"type": "integer"}, "embedding": {"type": "knn_vector", "dimension": 2},
+                  "variants": {"type": "nested", "properties": {"size": {"type": "keyword"}, "price": {"type": "integer"}}}}}}""");
+        waitForSecondGeneration(cluster, index, HOME);
+        cluster.execute(HOME, "POST", "/" + index + "/_update/3", "{\"script\": \"ctx._source.views += 7\"}");
+        waitFor("a commit with an update file")
+                .ignoreExceptionsInstanceOf(UncheckedIOException.class)
+                .until(() -> StoredCluster.listFiles(directory).stream()
+                        .anyMatch(file -> file.toString().matches(".*/commit-\\d+/updates-.*")));
     }
 
     private static void createIndexWithChangePositions(TestCluster cluster) throws IOException {
