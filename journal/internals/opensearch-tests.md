@@ -43,6 +43,8 @@ OpenSearch gets a new index of the live documents alone, so these scores are com
 The fifth part generates 4 indexes, or `differential.rankings`, and 240 searches for each with [`rescore`, `script_score`, `rank_feature`](../../docs/ranking.md) and
 `scaled_float`, between updates, increments and deletes. OpenSearch needs plugins for `knn` and `hybrid`, so `VectorSearchTest` compares those with brute force.
 
+Two further parts have 3 indexes each. `differential.nested` compares 210 nested searches per index, with scores, between updates and deletes by query. `differential.similar` compares `more_like_this`, `path_hierarchy` and `dictionary_decompounder`.
+
 `cli/target/clusters/differential-report` receives the counts, each difference with its search reduced to the parts that
 cause it, and that index's definition and documents. To compare a new feature, implement
 `SearchFeature`.
