@@ -35,3 +35,15 @@ the otherwise quiet gateway batch its read-point exchanges.
 
 Three earlier runs without a baseline had a delay p99.9 of 36, 44 and 88 ms, and a lag p99.9 of 109, 106 and 195 ms. The host withheld CPU time in the last.
 One Python client replayed 200,000 small changes in 1.4 s, or 2.8 s with sources, from a cluster on five cores.
+
+## The audit through a cut past retention
+
+The audit's consumers record their replica's document after each change, and its count and sum at each cursor. Two runs of
+`audit --seed 3701 --duration 3m --regions 2 --heap 512m --max-fault-duration 25s --faults cut,kill,pause,empty_disk` each had a cut of 17 s and an emptied disk. Six nodes shared five cores, which they saturated.
+
+| further options | catch-ups past retention | highest generation | checks of the feed; expired cursors | wrong answers | lag over 3 s |
+| --- | --- | --- | --- | --- | --- |
+| None; no optimizing compiler | 0 | 6 | 119,973; 2 | 0 | 1,685 writes, up to 8.3 s; 4 s without a read |
+| `--write-rate 100 --read-rate 4 --rebuild-interval 20s --set channel.retention_bytes=64kb` | 1 | 9 | 48,537; 5 | 0 | 21 writes, up to 4.3 s |
+
+Both therefore exited with 1. The first cut stayed within the default retention, which is why the second run has less. After the emptied disk, green took 97 and 113 s; the cause was not isolated from the lack of CPU.

@@ -27,3 +27,16 @@ The mass indexer deletes every document and indexes the same ids again, so the i
 | Poll an `updated_at` column | Misses deletes, and transactions that commit out of order |
 | Logical decoding, with the LSN as the version | Needs a plugin or Debezium, and a slot that retains the WAL while the feed is down. Not tried. |
 | An outbox that a trigger fills, with its identity as the external version | Chosen. It keeps no cursor, so a late commit is not missed, and neither order nor repetition matters. |
+
+## Times
+
+One run each, with two regions and the client on five cores of a loaded machine, without the optimizing compiler. They show that the input fits, not the capacity.
+
+| step | small | large |
+| --- | --- | --- |
+| Flink: 8 or 100,000 listings, with the start of its embedded cluster | 10 s | 38 s |
+| Hibernate Search: insert 10 or 20,000 entities | 1.3 s | 26 s |
+| The same: mass indexing | 1.7 s | 51 s |
+| The same: a second boot that validates the index | 0.4 s | 0.3 s |
+| PostgreSQL: list 8 or 100,000 rows | 0.5 s | 37 s |
+| The same: replay 16 or 200,000 changes | 0.5 s | 38 s |

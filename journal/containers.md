@@ -27,3 +27,15 @@ The manifest uses the host's network and local volumes. Every node must reach ev
 ## The test
 
 `operator_container_restart_stops_service.py` starts the tarball in new mount, PID, IPC and UTS namespaces, as user 10001 without capabilities.
+One run, with three nodes on five cores of a loaded machine, 512 MB heaps and no optimizing compiler:
+
+| step | result |
+| --- | --- |
+| Each node restarts, and the next follows once `/_ready` is 200 | Ready after 25 to 30 s, with no health problem; no request failed |
+| One node is dead, and a second is killed and restarted with the host's directory | A write was searchable after 13.3 s |
+| The same with an empty `/dev/shm` | No service for the 30 s of the check, and a warning; it resumed with the third node |
+| A disk at `/dev/shm` | Refused, with a warning |
+| All 15,170 saved writes | Present on every node |
+
+**Not tested:** the Dockerfile and the manifest themselves, which no container engine or API server has read; so the init container, the secret's modes, the probe's
+settings, the Service and the disruption budget. Also untested: cgroup limits, SELinux, user and time namespaces, pod networks, and several regions.

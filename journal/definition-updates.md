@@ -30,3 +30,17 @@ Gating every catalog would have been simpler, but would have added a wait to eac
   a reported tick must be readable. Such a tick is now withheld.
 - The aggregation cache was keyed by the text of the query, and would have kept the counts of the old synonyms. Its key now has the definition's digest.
 - A gateway parses a search of a point in time under its current catalog. After a change, the index nodes return the earlier layout.
+
+## Large synonym lists
+
+Each compilation built Lucene's synonym map twice: once to validate the filter alone, and once for its analyzer. The profile showed sorting, hashing and the FST's suffix sharing.
+
+| step | one schema with 20,000 rules of three random words; the last three of five compilations in each JVM, on a loaded machine |
+| --- | --- |
+| Before | 1.4 to 2.2 s |
+| `SynonymMapBuilder`, which a test compares with Lucene's builder | 1.0 to 1.7 s |
+| Validation builds no map, but applies the same limits | 0.7 to 1.4 s |
+
+A map that is built at its first use would spare the leader, but keeps the parsed rules on the heap. It was not tried. Gateways and index nodes still compile at their first search.
+
+A score script reads the doc values of a field that `_source` hides. That stays: a sort or `docvalue_fields` already returns the same values to the same role.
