@@ -18,7 +18,7 @@ final class StarvationTimer {
      */
     void recordInterval(double seconds, double delayedSeconds, double shareRatio) {
         double change = delayedSeconds > seconds / 2 ? seconds * Math.max(0, 1 - shareRatio) : -seconds;
-        starvedSeconds = Math.clamp(starvedSeconds + change, 0, TIMEOUT.toSeconds());
+        starvedSeconds = Math.clamp(starvedSeconds + change, 0, (double) TIMEOUT.toSeconds());
     }
 
     boolean hasExpired() {
