@@ -54,5 +54,5 @@ The variant filter is "size, in stock, under about 30".
 
 The run reached its time limit before the empty cells. Loading the 400,000 took 28 s, and 30 s in OpenSearch. The totals differed in one of 1,180 searches by id. The selection among terms of equal weight would explain that, but it was not examined.
 
-**Beside a selective clause the design only equals OpenSearch, and alone it is up to three times slower.** It was not profiled. By arithmetic, a quarter of the listings pass the combined filter and a fifth of those match, so each match costs five tests, each of which decodes
+**Beside a selective clause the design only equals OpenSearch, and alone it is up to three times slower.** It was not profiled. By arithmetic, a quarter of the listings pass the combined filter and a quarter of those match, so each match costs four tests, each of which decodes
 every object. Postings of object ordinals for the terms would remove most of those tests, and are the next thing to try. The effect on the marketplace mix was not measured; a search without these queries only gains one scan of its JSON tree for `more_like_this`.
