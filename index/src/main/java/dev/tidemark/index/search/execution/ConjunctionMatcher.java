@@ -107,7 +107,7 @@ final class ConjunctionMatcher extends Matcher {
     public double planLead(DocRange range, long neededMatchCount) throws IOException {
         int maxDoc = range.segment().getMaxDoc();
         double readRatio = estimateReadRatio(range, neededMatchCount);
-        double firstNanos = Math.min(clauses[0].getCost(), maxDoc) * readRatio * Costs.CANDIDATE_NANOS;
+        double firstNanos = Math.min(clauses[0].getCost(), maxDoc) * readRatio * clauses[0].estimateCandidateNanos();
         RowMatcher rows = findRows(clauses);
         if (rows == null || readRatio == 0) {
             return firstNanos;

@@ -5,6 +5,9 @@ public final class Costs {
     /** Reading one doc id from postings, and testing it against the next clause. */
     public static final double CANDIDATE_NANOS = 8;
 
+    /** Testing one posting against a minimum score, which most fail. */
+    static final double PRUNED_CANDIDATE_NANOS = 2;
+
     /** Testing one word of a row that follows the previous one. */
     public static final double ROW_SCAN_NANOS = 0.5;
 

@@ -53,6 +53,15 @@ final class DisjunctionMatcher extends CountingMatcher {
         return Math.min(sum, super.estimateSelectivity(maxDoc));
     }
 
+    @Override
+    double estimateCandidateNanos() {
+        double nanos = 0;
+        for (Matcher clause : clauses) {
+            nanos += clause.getCost() * clause.estimateCandidateNanos();
+        }
+        return nanos / Math.max(1, getCost());
+    }
+
     /** Divides {@code maxCount} among the clauses: a quarter evenly, and the rest by their costs. */
     @Override
     public int findWindowEnd(int from, int maxCount) throws IOException {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class DisjunctionPlan extends Plan {
     /** Choosing a lead opens each clause three times, which multiplies in nested plans. Deeper ones only count clauses. */
     private static final int MAX_REPEATED_OPENING_DEPTH = 2;
+
+    /** A cheaper lead does not pay for opening the other clauses again. */
+    private static final int MIN_COST_FOR_SECOND_LEAD = 8192;
+
+    /** Scoring a document costs about as much as testing this many postings against a minimum score. */
+    private static final int POSTINGS_PER_SCORED_DOCUMENT = 8;
 
     private final List<Plan> clauses;
     private final int minClauseCount;
@@ -59,8 +66,7 @@ final class DisjunctionPlan extends Plan {
         double[] minScores = new double[clauses.size()];
         double[] leadMinScores = minScore > 0 ? distributeMinScore(range, minScore, minScores) : minScores;
         if (minClauseCount == 1) {
-            return addRequiredFilters(
-                    DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, leadMinScores)), range, minScores);
+            return addRequiredFilters(openUnion(range, leadCost, minScore, leadMinScores), range, minScores);
         }
         if (workspace.repeatedOpeningDepth == MAX_REPEATED_OPENING_DEPTH) {
             List<Matcher> counted = openClauses(range, leadCost, minScores);
@@ -72,6 +78,41 @@ final class DisjunctionPlan extends Plan {
         Matcher matcher = createMatcherWithLead(range, leadCost, minScores, leadMinScores);
         workspace.repeatedOpeningDepth--;
         return matcher;
+    }
+
+    /**
+     * {@code leadMinScores} omit the weakest clauses, whose scores then lower the minimum of the others. If one of those is far more
+     * frequent than all other clauses, it gets all of {@code minScore} instead, and the others list all their matches.
+     */
+    private @Nullable Matcher openUnion(DocRange range, long leadCost, double minScore, double[] leadMinScores)
+            throws IOException {
+        List<Matcher> matchers = new ArrayList<>(clauses.size());
+        int costliestIndex = -1;
+        long maxCost = MIN_COST_FOR_SECOND_LEAD;
+        for (int i = 0; i < leadMinScores.length; i++) {
+            Matcher matcher = clauses.get(i).openMatcher(range, leadCost, leadMinScores[i]);
+            if (matcher != null) {
+                matchers.add(matcher);
+                costliestIndex = matcher.getCost() > maxCost ? i : costliestIndex;
+                maxCost = Math.max(maxCost, matcher.getCost());
+            }
+        }
+        if (costliestIndex >= 0
+                && leadMinScores[costliestIndex] < minScore
+                && maxCost <= leadCost
+                && workspace.repeatedOpeningDepth == 0) {
+            double[] minScores = new double[clauses.size()];
+            minScores[costliestIndex] = Double.POSITIVE_INFINITY;
+            workspace.repeatedOpeningDepth++;
+            List<Matcher> others = openClauses(range, leadCost, minScores);
+            if (others.stream().mapToLong(Matcher::getCost).sum() < maxCost / POSTINGS_PER_SCORED_DOCUMENT) {
+                matchers = others;
+                Optional.ofNullable(clauses.get(costliestIndex).openMatcher(range, leadCost, minScore))
+                        .ifPresent(matchers::add);
+            }
+            workspace.repeatedOpeningDepth--;
+        }
+        return DisjunctionMatcher.uniteMatchers(matchers);
     }
 
     /** A clause with a constant score is required once the sum of the others cannot compete, and may lead more cheaply than {@code union}. */

@@ -33,6 +33,11 @@ public abstract class Matcher implements Lead {
         return cost;
     }
 
+    /** Estimates the time for each unit of {@link #getCost} when this matcher leads. */
+    double estimateCandidateNanos() {
+        return Costs.CANDIDATE_NANOS;
+    }
+
     /** Orders the matchers that test a batch. */
     long getTestRank() {
         return cost;

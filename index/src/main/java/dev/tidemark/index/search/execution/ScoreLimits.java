@@ -34,15 +34,18 @@ final class ScoreLimits {
         return maxScores[clauseIndex];
     }
 
-    /** Returns limits whose sum is below {@code minScore}, which is positive. A limit of 0 excludes nothing. */
+    /** Returns limits whose sum is at most {@code minScore}, which is positive. A limit of 0 excludes nothing. */
     double[] computeLimits(double minScore) {
         double[] limits = new double[maxScores.length];
+        int limitedCount = 0;
         double remainder = minScore * (1 - Plan.ROUNDING_MARGIN);
         for (long step : steps) {
             int clauseIndex = (int) step;
             double limit = decodeScore(step) > 0 ? Math.nextUp(decodeScore(step)) : 0;
+            limitedCount += limits[clauseIndex] == 0 && limit > 0 ? 1 : 0;
             if (limit - limits[clauseIndex] > remainder) {
-                limits[clauseIndex] += remainder;
+                // The score of a single clause is not rounded, so a minimum just above its ties excludes it.
+                limits[clauseIndex] = limitedCount == 1 ? minScore : limits[clauseIndex] + remainder;
                 break;
             }
             remainder -= limit - limits[clauseIndex];

@@ -38,6 +38,11 @@ final class TermMatcher extends Matcher {
     }
 
     @Override
+    double estimateCandidateNanos() {
+        return weight == null ? Costs.CANDIDATE_NANOS : Costs.PRUNED_CANDIDATE_NANOS;
+    }
+
+    @Override
     public int findWindowEnd(int from, int maxCount) throws IOException {
         if (maxCount >= postings.getDocFreq() || maxCount >= postings.getDocFreq() - findIndex(from)) {
             return Integer.MAX_VALUE;

@@ -255,8 +255,12 @@ public final class HitSelector {
             return bestFirst;
         }
 
+        /** A threshold at the score 0 excludes nothing, until this segment has enough ties. */
         public boolean lacksThreshold() {
-            return competitive && threshold == Long.MIN_VALUE && hits.findBottomValue() == null;
+            return competitive
+                    && (keyIsScore
+                            ? getMinScore() == 0
+                            : threshold == Long.MIN_VALUE && hits.findBottomValue() == null);
         }
 
         /** Returns the lowest score with which a later match of the segment can be among the best hits. */
