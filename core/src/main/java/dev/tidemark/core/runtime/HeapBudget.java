@@ -64,8 +64,8 @@ public record HeapBudget(long heapBytes, double scale) {
         RAFT_INDEX(Role.LOG, 10, 51, Integer.MAX_VALUE),
         REPLAY_CACHE(Role.RELAY, 32, 16, 128),
         POINTS_IN_TIME(Role.INDEX, 32, 16, Integer.MAX_VALUE),
-        TERM_KEYS(Role.INDEX, 64, 4, Integer.MAX_VALUE),
-        TERM_HASHES(Role.INDEX, 32, 4, 2048),
+        TERM_KEYS(Role.INDEX, 32, 4, 2048),
+        TERM_HASHES(Role.INDEX, 64, 4, Integer.MAX_VALUE),
         TERM_NUMBERINGS(Role.INDEX, 16, 64, 2048);
 
         private final Role role;

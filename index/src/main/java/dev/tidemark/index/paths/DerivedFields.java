@@ -1,5 +1,9 @@
 package dev.tidemark.index.paths;
 
+import dev.tidemark.core.runtime.HeapBudget.FixedPool;
+import dev.tidemark.index.rows.RowTable;
+import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.query.aggregation.CountAggregation;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.DocValues;
@@ -9,12 +13,13 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSelector;
 
 /**
- * The single-valued fields by which rows represent a field that has arrays in a segment: the minimum and the maximum of
- * numbers, and a keyword's set of ordinals as words of bits. Their names start with a dot, as no mapped field's name does.
+ * Single-valued fields that rows can hold in place of a mapped field: the minimum and the maximum of an array of numbers, an array of
+ * keywords as words of bits, and the hash of a single keyword. Their names start with a dot, as no mapped field's name does.
  * See journal/cars.md.
  */
 public final class DerivedFields {
@@ -25,7 +30,17 @@ public final class DerivedFields {
     private static final String MAXIMUM_PREFIX = ".max.";
     private static final String TERM_BITS_PREFIX = ".bits";
 
+    private static final String TERM_HASH_PREFIX = ".hash.";
+
+    /** A build holds the hashes of all terms on the heap. */
+    private static final long MAX_HASHED_TERM_COUNT = FixedPool.TERM_KEYS.getBytes() / Long.BYTES;
+
     private DerivedFields() {}
+
+    /** Its values are results of {@link CountAggregation#hashTerm}. */
+    public static String getTermHashName(String fieldName) {
+        return TERM_HASH_PREFIX + fieldName;
+    }
 
     public static String getMinimumName(String fieldName) {
         return MINIMUM_PREFIX + fieldName;
@@ -50,6 +65,19 @@ public final class DerivedFields {
 
     static boolean isTermBits(String name) {
         return name.startsWith(TERM_BITS_PREFIX);
+    }
+
+    static boolean isTermHash(String name) {
+        return name.startsWith(TERM_HASH_PREFIX);
+    }
+
+    /** Returns whether {@code fieldName} is a keyword without arrays in {@code segment}, and has few enough terms. */
+    static boolean canHashTerms(LeafReader segment, String fieldName) throws IOException {
+        if (!hasType(segment, fieldName, DocValuesType.SORTED_SET)) {
+            return false;
+        }
+        SortedSetDocValues terms = segment.getSortedSetDocValues(fieldName);
+        return DocValues.unwrapSingleton(terms) != null && terms.getValueCount() <= MAX_HASHED_TERM_COUNT;
     }
 
     /** An update replaces a document's only value, which is also its minimum and its maximum. */
@@ -84,9 +112,12 @@ public final class DerivedFields {
 
     /** Returns the values of a mapped numeric field, or of any derived field. */
     public static SortedNumericDocValues openNumbers(LeafReader segment, String name) throws IOException {
-        if (isTermBits(name)) {
-            return DocValues.singleton(
-                    new TermBits(DocValues.getSortedSet(segment, getSourceName(name)), getFirstOrdinal(name)));
+        if (isTermBits(name) || isTermHash(name)) {
+            SortedSetDocValues terms = DocValues.getSortedSet(segment, getSourceName(name));
+            long firstOrdinal = isTermBits(name) ? getFirstOrdinal(name) : 0;
+            long[] hashes = isTermHash(name) ? hashTerms(terms) : null;
+            return DocValues.singleton(new TermValues(
+                    terms, () -> hashes == null ? readTermBits(terms, firstOrdinal) : hashes[(int) terms.nextOrd()]));
         }
         SortedNumericDocValues numbers = DocValues.getSortedNumeric(segment, getSourceName(name));
         SortedNumericSelector.Type selector =
@@ -96,27 +127,48 @@ public final class DerivedFields {
                 : numbers;
     }
 
-    /** {@link #longValue} may be called once for each document. */
-    private static final class TermBits extends NumericDocValues {
-        private final SortedSetDocValues terms;
-        private final long firstOrdinal;
+    private static long readTermBits(SortedSetDocValues terms, long firstOrdinal) throws IOException {
+        long bits = 0;
+        for (int i = terms.docValueCount(); i > 0; i--) {
+            long offset = terms.nextOrd() - firstOrdinal;
+            if (offset >= TERMS_PER_WORD) {
+                break;
+            }
+            bits |= offset < 0 ? 0 : 1L << offset;
+        }
+        return bits;
+    }
 
-        TermBits(SortedSetDocValues terms, long firstOrdinal) {
+    private static long[] hashTerms(SortedSetDocValues terms) throws IOException {
+        long[] hashes = new long[Math.toIntExact(terms.getValueCount())];
+        TermsEnum cursor = terms.termsEnum();
+        for (int i = 0; i < hashes.length; i++) {
+            if (i % RowTable.BATCH_SIZE == 0) {
+                CpuScheduler.yieldCpu();
+            }
+            hashes[i] = CountAggregation.hashTerm(cursor.next());
+        }
+        return hashes;
+    }
+
+    /** Computes a number from the ordinals of the current document. */
+    private interface OrdinalReducer {
+        long reduceOrdinals() throws IOException;
+    }
+
+    /** {@link #longValue} may be called once for each document. */
+    private static final class TermValues extends NumericDocValues {
+        private final SortedSetDocValues terms;
+        private final OrdinalReducer reducer;
+
+        TermValues(SortedSetDocValues terms, OrdinalReducer reducer) {
             this.terms = terms;
-            this.firstOrdinal = firstOrdinal;
+            this.reducer = reducer;
         }
 
         @Override
         public long longValue() throws IOException {
-            long bits = 0;
-            for (int i = terms.docValueCount(); i > 0; i--) {
-                long offset = terms.nextOrd() - firstOrdinal;
-                if (offset >= TERMS_PER_WORD) {
-                    break;
-                }
-                bits |= offset < 0 ? 0 : 1L << offset;
-            }
-            return bits;
+            return reducer.reduceOrdinals();
         }
 
         @Override

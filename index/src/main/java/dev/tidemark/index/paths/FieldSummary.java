@@ -40,6 +40,11 @@ record FieldSummary(String name, Type type, long minimum, long maximum, boolean 
                     : new FieldSummary(fieldName, Type.FIXED_NUMBER, 1, (1L << bitCount) - 1, false, false);
         }
         String sourceName = DerivedFields.getSourceName(fieldName);
+        if (DerivedFields.isTermHash(fieldName)) {
+            return DerivedFields.canHashTerms(reader, sourceName)
+                    ? new FieldSummary(fieldName, Type.FIXED_NUMBER, Long.MIN_VALUE + 1, Long.MAX_VALUE, false, false)
+                    : null;
+        }
         Type type = findType(reader, sourceName);
         if (type == null
                 || (DerivedFields.isDerived(fieldName) && !DerivedFields.hasNumberArrays(reader, sourceName))) {

@@ -75,7 +75,7 @@ final class RandomListings {
                 Settings.DEFAULTS);
     }
 
-    /** Gives later documents 0 to 4 sizes and 0 to 5 of 150 tags. A single size is a scalar, which updates change. */
+    /** Gives later documents 0 to 4 sizes, 0 to 5 of 150 tags, and mostly unique sellers. A single size is a scalar, which updates change. */
     void enableVariedArrays() {
         hasVariedArrays = true;
     }
@@ -172,7 +172,10 @@ final class RandomListings {
             source.withArrayProperty("sizes").add(random.nextInt(20) - 10);
         }
         if (hasVariedArrays) {
-            source.remove(List.of("tags", "sizes"));
+            source.put("seller", "s" + random.nextInt(100_000)).remove(List.of("tags", "sizes"));
+            if (random.nextInt(20) == 0) {
+                source.remove("seller");
+            }
             random.ints(random.nextInt(6), 0, 150)
                     .forEach(tag -> source.withArrayProperty("tags").add("t" + tag));
             random.ints(random.nextInt(5), -10, 10)

@@ -2,6 +2,7 @@ package dev.tidemark.query.aggregation;
 
 import java.util.Arrays;
 import org.apache.lucene.internal.hppc.LongHashSet;
+import org.apache.lucene.util.IntroSelector;
 
 /** The lowest distinct hashes of a set of values. Not thread-safe. */
 public final class HashSample {
@@ -27,10 +28,39 @@ public final class HashSample {
         return maxHash == Long.MAX_VALUE;
     }
 
+    /** Returns the sample in no order, except that a full one ends with its highest hash. */
     public long[] listHashes() {
-        long[] sorted = hashes.toArray();
-        Arrays.sort(sorted);
-        return Arrays.copyOf(sorted, Math.min(sorted.length, sampleSize));
+        long[] values = hashes.toArray();
+        if (values.length >= sampleSize) {
+            new HashSelector(values).select(0, values.length, sampleSize - 1);
+        }
+        return Arrays.copyOf(values, Math.min(values.length, sampleSize));
+    }
+
+    private static final class HashSelector extends IntroSelector {
+        private final long[] values;
+        private long pivot;
+
+        HashSelector(long[] values) {
+            this.values = values;
+        }
+
+        @Override
+        protected void setPivot(int index) {
+            pivot = values[index];
+        }
+
+        @Override
+        protected int comparePivot(int index) {
+            return Long.compare(pivot, values[index]);
+        }
+
+        @Override
+        protected void swap(int first, int second) {
+            long value = values[first];
+            values[first] = values[second];
+            values[second] = value;
+        }
     }
 
     long estimateCount() {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns consecutive ordinals to the buckets of one aggregation. A bucket is a key within a parent bucket. Small keys of parent 0, such as
- * the numbers of terms, index an array. A hash table holds the other buckets; an array indexed by parent and key answers first,
- * once the lookups have paid for it. Not thread-safe.
+ * the numbers of terms, index an array. An array indexed by parent and key holds the others within its bounds, once the lookups have
+ * paid for it, and a hash table holds the rest. Not thread-safe.
  */
 final class BucketTable {
     /** Allocating this many array elements costs less than one hash lookup. */
@@ -113,6 +113,10 @@ final class BucketTable {
 
     private int assignOrdinal(int parent, long key) {
         boolean small = isSmallKey(parent, key);
+        int denseIndex = small ? -1 : findDenseIndex(parent, key);
+        if (denseIndex >= 0) {
+            return denseOrdinals[denseIndex] == 0 ? addBucket(parent, key) : denseOrdinals[denseIndex] - 1;
+        }
         int[] table = small ? growSmallKeys((int) key) : hashSlots;
         int slot = small ? (int) key : findSlot(parent, key);
         if (table[slot] == 0) {
@@ -127,7 +131,7 @@ final class BucketTable {
     private void growHashTable() {
         hashSlots = new int[hashSlots.length * (hashedCount < 1 << 16 ? 4 : 2)];
         for (int i = 0; i < bucketCount; i++) {
-            if (!isSmallKey(parents[i], keys[i])) {
+            if (!isSmallKey(parents[i], keys[i]) && findDenseIndex(parents[i], keys[i]) < 0) {
                 hashSlots[findSlot(parents[i], keys[i])] = i + 1;
             }
         }
@@ -138,7 +142,8 @@ final class BucketTable {
         if (isSmallKey(parent, key)) {
             return key < smallKeyOrdinals.length ? smallKeyOrdinals[(int) key] - 1 : -1;
         }
-        return hashSlots[findSlot(parent, key)] - 1;
+        int denseIndex = findDenseIndex(parent, key);
+        return (denseIndex < 0 ? hashSlots[findSlot(parent, key)] : denseOrdinals[denseIndex]) - 1;
     }
 
     boolean hasOnlyParentZero() {
@@ -172,10 +177,18 @@ final class BucketTable {
     }
 
     private void setDenseOrdinal(int ordinal) {
-        long offset = keys[ordinal] - denseMinKey;
-        if (Long.compareUnsigned(offset, denseKeyCount) < 0 && parents[ordinal] < denseParentCount) {
-            denseOrdinals[parents[ordinal] * denseKeyCount + (int) offset] = ordinal + 1;
+        int denseIndex = findDenseIndex(parents[ordinal], keys[ordinal]);
+        if (denseIndex >= 0) {
+            denseOrdinals[denseIndex] = ordinal + 1;
         }
+    }
+
+    /** Returns -1 outside the bounds of {@link #denseOrdinals}. */
+    private int findDenseIndex(int parent, long key) {
+        long offset = key - denseMinKey;
+        return Long.compareUnsigned(offset, denseKeyCount) < 0 && parent >= 0 && parent < denseParentCount
+                ? parent * denseKeyCount + (int) offset
+                : -1;
     }
 
     private void maybeBuildDenseArray() {
@@ -189,6 +202,8 @@ final class BucketTable {
             denseParentCount = parentCount;
             denseOrdinals = new int[denseKeyCount * parentCount];
             uncoveredLookupCount = 0;
+            hashSlots = new int[32];
+            hashedCount = 0;
             for (int ordinal = 0; ordinal < bucketCount; ordinal++) {
                 setDenseOrdinal(ordinal);
             }

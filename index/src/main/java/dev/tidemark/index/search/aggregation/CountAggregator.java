@@ -1,12 +1,16 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.DerivedFields;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.query.aggregation.CountAggregation;
 import dev.tidemark.query.aggregation.HashSample;
 import dev.tidemark.query.aggregation.PartialAggregate;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.internal.hppc.LongArrayList;
@@ -22,6 +26,9 @@ final class CountAggregator implements Aggregator {
     private static final int RECENT_VALUE_COUNT = 1 << RECENT_VALUE_BITS;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final Long MISSING_ORDINAL = -1L;
+
+    /** The {@link TermHashes} of more terms miss the processor's cache, so the rows hold each document's hash. */
+    private static final int MAX_TABULATED_TERM_COUNT = 1 << 13;
 
     private final CountAggregation aggregation;
     private final AggregatorTree tree;
@@ -55,6 +62,16 @@ final class CountAggregator implements Aggregator {
 
     private ValueReader openSegment(CachedSegment segment) throws IOException {
         if (aggregation.isKeyword() && aggregation.getSampleSize() > 0) {
+            String hashName = DerivedFields.getTermHashName(aggregation.getFieldName());
+            Column hashes = DocValues.getSortedSet(segment.getReader(), aggregation.getFieldName())
+                                    .getValueCount()
+                            > MAX_TABULATED_TERM_COUNT
+                    ? Workspace.getCurrent().findColumn(segment, hashName)
+                    : null;
+            if (hashes != null) {
+                termHashes = null;
+                return new ValueReader(hashes, aggregation.getMissingValue());
+            }
             termHashes = new TermHashes(
                     segment.getState().getContent(),
                     aggregation.getFieldName(),

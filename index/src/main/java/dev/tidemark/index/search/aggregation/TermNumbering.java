@@ -14,7 +14,7 @@ import org.apache.lucene.util.BytesRef;
  * terms. A new segment changes no number. Once the numbering is full, it assigns no further number. Thread-safe.
  */
 final class TermNumbering {
-    /** For all fields together. One field takes at most half. */
+    /** For all fields together. One field takes at most three quarters. */
     private static final long MAX_TOTAL_BYTES = FixedPool.TERM_NUMBERINGS.getBytes();
 
     private static final int MAX_FIELD_COUNT = 1024;
@@ -28,7 +28,7 @@ final class TermNumbering {
             .maximumSize(MAX_FIELD_COUNT)
             .expireAfterAccess(RETENTION)
             .executor(Runnable::run)
-            .build(_ -> new TermNumbering(MAX_TOTAL_BYTES / 2));
+            .build(_ -> new TermNumbering(MAX_TOTAL_BYTES / 4 * 3));
 
     final long id = NEXT_ID.incrementAndGet();
     private final long creationNanos = System.nanoTime();

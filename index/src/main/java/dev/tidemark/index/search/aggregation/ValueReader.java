@@ -53,6 +53,16 @@ final class ValueReader {
                 : DocValues.unwrapSingleton(ordinals) != null;
     }
 
+    /** Reads the numbers of {@code column}. */
+    ValueReader(Column column, @Nullable Long missingValue) {
+        this.column = column;
+        this.missingValue = missingValue;
+        numbers = DocValues.emptySortedNumeric();
+        ordinals = null;
+        singleValued = true;
+        convertsToDouble = false;
+    }
+
     @Nullable
     Column getColumn() {
         return column;

@@ -85,6 +85,9 @@ class BucketKeysTest {
                                     List.of((long) parents[i], keys[i]), _ -> expectedOrdinals.size()));
                 }
             }
+            expectedOrdinals.forEach((bucket, ordinal) -> assertThat(
+                            table.findOrdinal(bucket.getFirst().intValue(), bucket.getLast()))
+                    .isEqualTo(ordinal));
         }
     }
 

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.paths.DerivedFields;
 import dev.tidemark.index.paths.ForcedPaths;
+import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.view.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -17,11 +20,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares searches of arrays through {@link DerivedFields} with a plain Lucene index, before and after updates. */
-class ArrayEquivalenceTest {
+/** Compares searches through {@link DerivedFields} with a plain Lucene index, before and after updates. */
+class DerivedFieldsTest {
     private static final int ID_COUNT = 12_000;
     private static final int SEARCH_COUNT = Integer.getInteger("searchCount", 80);
     private static final List<String> DERIVED_NAMES = List.of(
+            DerivedFields.getTermHashName("seller"),
             DerivedFields.getMinimumName("sizes"),
             DerivedFields.getMaximumName("sizes"),
             DerivedFields.getTermBitsName("tags", 0),
@@ -50,6 +54,7 @@ class ArrayEquivalenceTest {
                         ShardView laterReference = listings.openReferenceView()) {
                     replica.paths.runMaintenance();
                     assertDerivedColumns(replica, later);
+                    assertEqualSamples(replica, later, laterReference);
                     for (int i = 0; i < SEARCH_COUNT; i++) {
                         String body = createSearch();
                         new ExhaustiveSearch(body, List.of(i % 3 == 0 ? earlierReference : laterReference))
@@ -72,6 +77,25 @@ class ArrayEquivalenceTest {
                 .getFirst()
                 .data();
         assertThat(DERIVED_NAMES).allMatch(name -> segment.findColumn(name) != null);
+    }
+
+    private static void assertEqualSamples(ReplicaFixture replica, ShardView view, ShardView reference) {
+        SegmentCache disabledCache = new SegmentCache(ForcedPaths.createDisabledManager());
+        for (String option : List.of("'precision_threshold': 1", "'precision_threshold': 40000, 'missing': 'none'")) {
+            String body = "{'aggs': {'a': {'cardinality': {'field': 'seller', %s}}}}".formatted(option);
+            assertThat(listHashes(body, view, replica.cache))
+                    .hasSizeGreaterThan(4000)
+                    .isEqualTo(listHashes(body, reference, disabledCache));
+        }
+    }
+
+    private static long[] listHashes(String body, ShardView view, SegmentCache cache) {
+        return Arrays.stream(RandomShards.executeSearch(body, List.of(view), cache, new AggregationCache(0))
+                        .aggregates()
+                        .getFirst()
+                        .keys())
+                .sorted()
+                .toArray();
     }
 
     private String createSearch() {
