@@ -777,3 +777,7 @@ In 1000000069, a log node at the target was drained during the move, which then 
 
 - Background work beside delayed searches must now stay under 1/16 of a core, in place of a quarter. It is measured over 0.03 s of CPU time, in place of 0.1.
 - `largeMergeOfARebuildSleepsBesideItsLiveStreamAlthoughCoresAreIdle` demanded a cause of bug 821, and is replaced by its opposite. No test covers that such a merge still waits on a saturated node.
+
+## Vector partitions
+
+`VectorSearchTest` keeps its data, seed and recall limits. It required over 20 graph searches; [there are no graphs any more](vector-search.md), so it requires over 20,000 scanned rows of partitions. It no longer sets `search.vector_cache_ratio`, whose default is now the same 0.25.

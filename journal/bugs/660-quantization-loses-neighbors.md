@@ -1,4 +1,4 @@
-# 660. `knn` misses almost every neighbor on some distributions (open)
+# 660. `knn` missed almost every neighbor on some distributions
 
 **Found by** [an independent test](../daily-work-test.md), on real processes, in two runs.
 
@@ -14,10 +14,10 @@ Ten more began 2 s later, on the quantized copy.
 | 64 elements from 0 to 255, and a query of norm 1 | `innerproduct` | 0.08 |
 | Latitude and longitude around three cities, with a standard deviation of 0.1 | `l2` | 0.06 |
 
-**Cause, from the code.** `QuantizedVectors` rounds the difference of each vector, and of the query, from the segment's mean to bytes. The error grows with that difference, and an outlier moves the mean.
-Once the error exceeds the distances between neighbors, the 1.5 `k` + 16 candidates of `NeighborSearch` are arbitrary. `ef_search` does not raise their number.
+**Cause.** Each vector, and the query, was rounded to bytes relative to the segment's mean. The error grew with the distance from that mean, which an outlier moves.
+Once it exceeded the distances between neighbors, the 1.5 `k` + 16 candidates were arbitrary, and so were the edges of the graph.
 
-**Workaround, untested.** `search.vector_cache_ratio: 0`, or `cosinesimil` against outliers.
+**Fix.** A rounded vector no longer selects a candidate. Each one stores its rounding error, which bounds its similarity to the query, and a search reads the stored vector of every row that the bound does not exclude.
+Bad rounding thus costs time, and no recall. [Partitions](../vector-search.md), which are built from the stored vectors, replace the graphs.
 
-**A possible fix.** Compare the candidates' estimates with their exact similarities, and scan the stored vectors if the mean error exceeds the gap between the `k`-th and the last estimate.
-Many equal vectors would also cause that scan, so its cost on a large shard must be measured first.
+**Test.** `VectorRecallTest` has the distributions above and 13 more, each with a filter and after the deletion of the outlier. Without the fix, 12 of the 19 miss its recall of 0.95.

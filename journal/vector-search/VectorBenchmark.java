@@ -210,6 +210,26 @@ public class VectorBenchmark {
         }
     }
 
+    static SearchFixture createFixture(int vectorCount) throws Exception {
+        return new SearchFixture(
+                "{'settings': {'number_of_shards': 1}, 'mappings': {'properties': {'price': {'type': 'long'},"
+                        + " 'embedding': {'type': 'knn_vector', 'dimension': 256}}}}",
+                IntStream.range(0, vectorCount).parallel().mapToObj(id -> createPut(id, id + 1)).toList(),
+                1,
+                Map.of());
+    }
+
+    static Engine createEngine(SearchFixture fixture) {
+        // A distinct timeout keeps each request out of the response cache.
+        int[] timeoutMillis = {20_000};
+        return (query, priceLimit) -> fixture.executeSearch(
+                        "{'size': 24, '_source': false, 'timeout': '" + ++timeoutMillis[0]
+                                + "ms', 'query': {'knn': {'embedding': {'k': 24, 'vector': " + formatVector(query)
+                                + (priceLimit == PRICE_COUNT ? "" : ", 'filter': {'range': {'price': {'lt': " + priceLimit + "}}}")
+                                + "}}}}")
+                .findValuesAsString("_id").stream().map(Integer::valueOf).toList();
+    }
+
     public static void main(String[] arguments) throws Exception {
         int vectorCount = Integer.parseInt(arguments[0]);
         Path path = arguments[1].equals("-") ? null : Path.of(arguments[1]);
@@ -228,21 +248,19 @@ public class VectorBenchmark {
                 baselines.add(tuneLucene(lucene, limit));
             }
         }
+        // The JIT compiles the code that runs once per request only after thousands of them.
+        try (SearchFixture fixture = createFixture(5000)) {
+            Engine tidemark = createEngine(fixture);
+            for (int i = 0; i < 6000; i++) {
+                tidemark.searchIds(queries[i % QUERY_COUNT], PRICE_LIMITS[i % PRICE_LIMITS.length]);
+            }
+        }
+        for (int i = 0; i < 6000 && path != null; i++) {
+            baselines.getLast().searchIds(queries[i % QUERY_COUNT], i % 2 == 0 ? 5 : PRICE_COUNT);
+        }
         seqNo = vectorCount;
-        try (SearchFixture fixture = new SearchFixture(
-                "{'settings': {'number_of_shards': 1}, 'mappings': {'properties': {'price': {'type': 'long'},"
-                        + " 'embedding': {'type': 'knn_vector', 'dimension': 256}}}}",
-                IntStream.range(0, vectorCount).parallel().mapToObj(id -> createPut(id, id + 1)).toList(),
-                1,
-                Map.of())) {
-            // A distinct timeout keeps each request out of the response cache.
-            int[] timeoutMillis = {20_000};
-            Engine tidemark = (query, priceLimit) -> fixture.executeSearch(
-                            "{'size': 24, '_source': false, 'timeout': '" + ++timeoutMillis[0]
-                                    + "ms', 'query': {'knn': {'embedding': {'k': 24, 'vector': " + formatVector(query)
-                                    + (priceLimit == PRICE_COUNT ? "" : ", 'filter': {'range': {'price': {'lt': " + priceLimit + "}}}")
-                                    + "}}}}")
-                    .findValuesAsString("_id").stream().map(Integer::valueOf).toList();
+        try (SearchFixture fixture = createFixture(vectorCount)) {
+            Engine tidemark = createEngine(fixture);
             var pendingBuilds = fixture.metrics.get("tidemark.search.vectors.pending.builds").gauge();
             // These ticks flush the end of the load.
             for (int i = 0; i < 110; i++) {

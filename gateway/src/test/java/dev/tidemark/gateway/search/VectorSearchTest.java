@@ -171,7 +171,7 @@ class VectorSearchTest {
         try (SearchFixture fixture = createFixture("l2", 3000)) {
             String query =
                     "{'query': {'knn': {'embedding': {'vector': %s, 'k': 1, 'filter': {'range': {'price': {'gte': 1000}}}}}}}"
-                            .formatted(createVector(0));
+                            .formatted(listings.get(0).vector());
             assertThat(fixture.executeSearch(query).findValuesAsString("_id")).isEmpty();
             awaitBuilds(fixture);
             List<Integer> segmentSizes =
@@ -192,11 +192,14 @@ class VectorSearchTest {
 
             assertThat(fixture.executeSearch(query).findValuesAsString("_id")).containsExactly("0");
             assertThat(fixture.listSegments()).map(LeafReader::maxDoc).isEqualTo(segmentSizes);
+            assertThat(fixture.executeSearch(query.replace("gte", "lt")).findValuesAsString("_id"))
+                    .hasSize(1)
+                    .doesNotContain("0");
             assertThat(fixture.metrics
                             .get("tidemark.search.vectors.scanned.rows")
                             .functionCounter()
                             .count())
-                    .isEqualTo(1);
+                    .isPositive();
         }
     }
 

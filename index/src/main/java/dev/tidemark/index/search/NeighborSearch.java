@@ -1,12 +1,15 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.DocRange;
+import dev.tidemark.index.search.execution.Matcher;
 import dev.tidemark.index.vector.PartitionedVectors;
 import dev.tidemark.query.dsl.NeighborRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class NeighborSearch {
     /** A search compares at least this many matches per unit of {@code ef_search}. */
     private static final int MATCHES_PER_EFFORT_UNIT = 20;
+
+    /** Marking the row of a listed match. */
+    private static final double MARK_NANOS = 3;
 
     private final NeighborRequest request;
     private final QueryPlans filter;
@@ -34,9 +40,34 @@ final class NeighborSearch {
         segments.add(segment);
         if (partitions == null) {
             filter.visitMatches(segment, (docIds, count) -> candidates.offerDocuments(segment, docIds, count));
-        } else {
-            scans.add(new PartitionScan(request, filter, segment, partitions, candidates));
+            return;
         }
+        DocRange range = DocRange.ofSegment(segment);
+        Matcher matcher = filter.getPlan(segment).openMatcher(range, range.end(), 0);
+        if (matcher == null) {
+            return;
+        }
+        double matchCount = matcher.estimateMatchCount(range);
+        if (matchCount > partitions.getPartitionCount()
+                || !tryOfferMatches(segment, 2 * partitions.getPartitionCount())) {
+            double listingNanos = matcher.planLead(range, Long.MAX_VALUE) + matchCount * MARK_NANOS;
+            scans.add(new PartitionScan(request, filter, segment, partitions, candidates, listingNanos));
+        }
+    }
+
+    /** Reading a few stored vectors costs less than ranking the centroids. Returns false, and offers nothing, above {@code maxCount} matches. */
+    private boolean tryOfferMatches(CachedSegment segment, int maxCount) throws IOException {
+        IntsRefBuilder matches = new IntsRefBuilder();
+        filter.visitMatches(segment, (docIds, count) -> {
+            for (int i = 0; i < count && matches.length() <= maxCount; i++) {
+                matches.append(docIds[i]);
+            }
+        });
+        if (matches.length() > maxCount) {
+            return false;
+        }
+        candidates.offerDocuments(segment, matches.ints(), matches.length());
+        return true;
     }
 
     /** Returns the matches whose quantized vectors the search has compared. */

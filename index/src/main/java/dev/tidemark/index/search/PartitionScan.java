@@ -1,8 +1,6 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.execution.DocRange;
-import dev.tidemark.index.search.execution.Matcher;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.vector.PartitionedVectors;
 import dev.tidemark.query.dsl.NeighborRequest;
@@ -22,9 +20,6 @@ final class PartitionScan {
     /** Testing the filter on a random document. */
     private static final double TEST_NANOS = 20;
 
-    /** Marking the row of a listed match. */
-    private static final double MARK_NANOS = 3;
-
     /** Each partition opens the filter again, whose cost has no estimate. */
     private static final int MAX_FILTER_OPENING_COUNT = 32;
 
@@ -43,18 +38,19 @@ final class PartitionScan {
     private @Nullable FixedBitSet matchingRows;
     private int scannedMatchCount;
 
+    /** {@code listingNanos} estimates the time to list all matches of {@code filter}. */
     PartitionScan(
             NeighborRequest request,
             QueryPlans filter,
             CachedSegment segment,
             PartitionedVectors vectors,
-            NeighborCandidates candidates)
-            throws IOException {
+            NeighborCandidates candidates,
+            double listingNanos) {
         this.segment = segment;
         this.vectors = vectors;
         this.candidates = candidates;
         this.filter = request.filter() instanceof MatchAllDocsQuery ? null : filter;
-        remainingTestNanos = this.filter == null ? 0 : estimateListingNanos(filter, segment);
+        remainingTestNanos = listingNanos;
         bounds = vectors.new QueryBounds(request.vector());
         remainingPartitions = new NeighborQueue(vectors.getPartitionCount(), true);
         for (int partition = 0; partition < vectors.getPartitionCount(); partition++) {
@@ -62,14 +58,6 @@ final class PartitionScan {
                 remainingPartitions.add(partition, bounds.getCentroidSimilarity(partition));
             }
         }
-    }
-
-    private static double estimateListingNanos(QueryPlans filter, CachedSegment segment) throws IOException {
-        DocRange range = DocRange.ofSegment(segment);
-        Matcher matcher = filter.getPlan(segment).openMatcher(range, range.end(), 0);
-        return matcher == null
-                ? 0
-                : matcher.planLead(range, Long.MAX_VALUE) + matcher.estimateMatchCount(range) * MARK_NANOS;
     }
 
     int getScannedMatchCount() {

@@ -82,7 +82,7 @@ public final class PartitionedVectors {
 
     /** Balances the time to rank the centroids against that to scan a partition. */
     private static int countPartitions(int vectorCount) {
-        return (int) Math.sqrt(vectorCount);
+        return (int) (2 * Math.sqrt(vectorCount));
     }
 
     /** Returns an upper bound of the memory outside the heap. */
