@@ -48,7 +48,7 @@ public record IndexExpression(
     public List<IndexMetadata> selectIndexes(Catalog catalog) {
         SortedMap<String, IndexMetadata> selected = new TreeMap<>();
         boolean followsPattern = false;
-        for (String element : (text.equals(ALL) ? "*" : text).split(",")) {
+        for (String element : (text.equals(ALL) ? "*" : text).split(",", -1)) {
             if (followsPattern && element.startsWith("-")) {
                 selected.values().removeAll(listMatches(catalog, element.substring(1)));
                 continue;
