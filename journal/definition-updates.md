@@ -41,6 +41,9 @@ Each compilation built Lucene's synonym map twice: once to validate the filter a
 | `SynonymMapBuilder`, which a test compares with Lucene's builder | 1.0 to 1.7 s |
 | Validation builds no map, but applies the same limits | 0.7 to 1.4 s |
 
+On one region of three nodes, such a change took 3.7 to 6.6 s before (five cores), and 1.4 to 1.6 s after (three cores); the next search took 2.4 to 4.2 s, and then 0.6 to 0.9 s.
+The runs did not alternate, and the load of the machine varied. **The target of 1 s is not met** with these rules. What remains was not profiled on the cluster.
+
 A map that is built at its first use would spare the leader, but keeps the parsed rules on the heap. It was not tried. Gateways and index nodes still compile at their first search.
 
 A score script reads the doc values of a field that `_source` hides. That stays: a sort or `docvalue_fields` already returns the same values to the same role.
