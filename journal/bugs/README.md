@@ -364,10 +364,10 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [541](541-reseed-forgets-new-log-nodes.md) | fixed | stall | A region never re-seeds from log nodes that its own history lacks. | `operator_restore_in_another_region` |
 | [560](560-invalid-script-without-matches.md) | fixed | promise | `_update_by_query` answers 200 to an invalid script if nothing matches. | ApiContractIT |
 | [680](680-new-node-counts-as-overloaded.md) | fixed | stall | A restarted gateway answers 429 without any load. | NodeLoadTest |
-| [681](681-reseed-passes-cutover-for-a-deletion.md) | open | stall | After a gap, a deletion moves the read point past a cutover to a lost shard, whose index then answers 503. Fixed for the re-seed that showed it; other gaps remain, by reading. | ClusterSimulationTest |
+| [681](681-reseed-passes-cutover-for-a-deletion.md) | fixed | stall | After a gap, a deletion moves the read point past a cutover to a lost shard, whose index then answers 503. | CandidateSelectorTest, ClusterSimulationTest |
 | [682](682-slow-store-reads-keep-leader.md) | fixed | stall | A leader whose disk slows only its reads keeps leading: 6.8 s of lag, and 493,362 refused writes. | DelayTrackerTest |
-| [683](683-empty-replica-rebuilds-built-shard.md) | open | promise | An empty replica backfills a shard that a restarted peer has built. Remaining: a peer that reports it after over 10 s. | RebuildRecoveryTest |
-| [684](684-replacement-appears-complete-too-early.md) | open | stall | Health shows no problem while a replaced log node still votes. The loss of its successor then stops writes. | ZonesIT † |
+| [683](683-empty-replica-rebuilds-built-shard.md) | fixed | promise | An empty replica backfills a shard that a restarted peer has built. | RebuildRecoveryTest |
+| [684](684-replacement-appears-complete-too-early.md) | fixed | stall | Health shows no problem while a replaced log node still votes. The loss of its successor then stops writes. | LogMembershipTest, ZonesIT † |
 | [435](435-retained-snapshot-deletes-update-file.md) | fixed | stall | A retained snapshot deletes an update file of the reopened replica. | UpdateRecoveryTest |
 | [445](445-boolean-copy-keyed-by-cell.md) | fixed | wrong | A filter on a boolean misses hits once its grouped copy is built. | ShardEquivalenceTest |
 | [446](446-clauses-from-two-row-layouts.md) | fixed | wrong | A search tests one layout's bits in another layout's rows. | ShardEquivalenceTest |
@@ -384,10 +384,19 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [501](501-second-home-is-never-fenced.md) | fixed | loss | An old home that is restored from before a move while cut off takes writes, which are lost. | `homelog_old_home_restored_after_move` |
 | [540](540-hidden-field-outlasts-first-cutover.md) | fixed | leak | A region returns a newly hidden field for one replication lag after another's cutover. | RebuildTest |
 | [650](650-recover-skips-region-with-log-node.md) | fixed | loss | `recover` continues without a region that has a log node and the last writes. | `operator_recover_skips_region` |
-| [660](660-quantization-loses-neighbors.md) | open | wrong | Quantized vectors can miss almost every neighbor. They are now off by default. | None |
+| [660](660-quantization-loses-neighbors.md) | fixed | wrong | Quantized vectors could miss almost every neighbor beside an outlier, in tight clusters, or for a short query. | VectorRecallTest |
 | [661](661-position-outlasts-alias-move.md) | fixed | wrong | `_changes?after_seq_no` through a moved alias omits changes. | ChangeFeedIT |
 | [662](662-rollback-exposes-hidden-change.md) | fixed | leak | After a rollback, the change feed shows a hidden value to the role `read`. | ChangeCacheTest |
 | [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement could lower the watermark. | HomeFloorTest |
+| [701](701-crashed-log-node-ignores-fence.md) | fixed | loss | After a crash, an old log node ignores the fence of a restored home. | `operator_restore_in_another_region --crash` |
+| [702](702-export-omits-unflushed-writes.md) | fixed | loss | The export of a crashed log node omits the writes after its store's last flush. | HomeRoleTest |
+| [740](740-local-start-keeps-old-jvm-options.md) | fixed | crash | `local start` halts a node of a cluster that 0.3.0 started. | none |
+| [760](760-disk-passes-as-tmpfs.md) | fixed | loss | A disk that is mounted over a container's `/dev/shm` passes as a tmpfs. | `operator_container_restart_stops_service` |
+| [761](761-ready-before-recovery.md) | fixed | promise | `/_ready` is 200 before the node has recovered. | GatewayRoleTest |
+| [762](762-hibernate-search-does-not-boot.md) | fixed | promise | Hibernate Search does not boot. | IndexExpressionTest, IndexConditionTest, ClientExamplesIT |
+| [780](780-recover-deletes-new-index.md) | fixed | loss | Given a backup of the recovered home, `recover` deletes an index that was created there. | `operator_recover_deletes_new_index` |
+| [820](820-rebuild-causes-refusals.md) | fixed | promise | A rebuild makes a region at 70% of its capacity refuse 7% of the searches. | CpuSchedulerTest, StarvationTimerTest |
+| [821](821-rebuild-leaves-cores-idle.md) | fixed | promise | A rebuild takes over eight minutes beside idle cores. | ParallelLoadTest, CpuSchedulerTest |
 
 ## Limits for which no fix is known
 
