@@ -5,6 +5,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.BackgroundTasks;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.TaskRunner;
@@ -25,8 +26,10 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -84,6 +87,9 @@ final class LuceneWriter implements ShardWriter {
 
     private volatile long openedMergeCount;
     private volatile long adoptedMergeCount;
+
+    /** Kept from one load to the next. A new vocabulary takes half of a thread's first buffer. */
+    private final Queue<Vocabularies> loadVocabularies = new ConcurrentLinkedQueue<>();
 
     private final Object syncLock = new Object();
     private Set<String> syncedFiles = Set.of();
@@ -170,8 +176,8 @@ final class LuceneWriter implements ShardWriter {
         int backfillCount = node.getBackfillCount();
         int threadCount = limits.computeThreadCount(backfillCount);
         if (load == null && mode == Mode.BACKFILL_ABSENT && threadCount > 1) {
-            load = new ParallelLoad(
-                    index, diskSegments, new SegmentLoader(writer, diskSegments, services, threadCount), threadCount);
+            SegmentLoader loader = new SegmentLoader(writer, diskSegments, services, threadCount, loadVocabularies);
+            load = new ParallelLoad(index, diskSegments, loader, threadCount);
         }
         ParallelLoad runningLoad = load;
         if (runningLoad == null) {
@@ -251,6 +257,7 @@ final class LuceneWriter implements ShardWriter {
         if (buffered != null) {
             setBackfilling(false);
             getIndex().discardVocabularies();
+            loadVocabularies.clear();
         }
     }
 
@@ -410,6 +417,7 @@ final class LuceneWriter implements ShardWriter {
             load = null;
             runningLoad.cancelLoad();
         }
+        loadVocabularies.clear();
         setBackfilling(false);
         IOUtils.close(snapshot == null ? null : snapshot::close, index == null ? null : index::close);
     }

@@ -10,6 +10,7 @@ import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,6 +37,7 @@ final class SegmentLoader {
     private final DiskSegments diskSegments;
     private final WriterServices services;
     private final int maxThreadCount;
+    private final Queue<Vocabularies> idleVocabularies;
     private final Queue<WrittenSegment> writtenSegments = new ConcurrentLinkedQueue<>();
 
     // The fields below are written under this.
@@ -46,11 +48,18 @@ final class SegmentLoader {
     private volatile boolean cancelled;
     private volatile @Nullable Throwable failure;
 
-    SegmentLoader(IndexWriter writer, DiskSegments diskSegments, WriterServices services, int maxThreadCount) {
+    /** Each thread takes one of the thread-safe {@code idleVocabularies}, and returns it for the next loader. */
+    SegmentLoader(
+            IndexWriter writer,
+            DiskSegments diskSegments,
+            WriterServices services,
+            int maxThreadCount,
+            Queue<Vocabularies> idleVocabularies) {
         this.writer = writer;
         this.diskSegments = diskSegments;
         this.services = services;
         this.maxThreadCount = maxThreadCount;
+        this.idleVocabularies = idleVocabularies;
     }
 
     /** Never waits. A further thread starts only if the others fall behind, because each leaves a partial buffer. */
@@ -136,7 +145,7 @@ final class SegmentLoader {
     /** Confined to its thread. */
     private final class Worker {
         private final IntArrayList idHashes = new IntArrayList();
-        private Vocabularies vocabularies = new Vocabularies();
+        private Vocabularies vocabularies = Objects.requireNonNullElseGet(idleVocabularies.poll(), Vocabularies::new);
         private @Nullable BufferSegment buffer;
 
         void runBatches() {
@@ -147,6 +156,7 @@ final class SegmentLoader {
                 }
                 if (!cancelled) {
                     services.runFlush(this::flushBuffer);
+                    idleVocabularies.add(vocabularies);
                 }
             } catch (IOException | RuntimeException | Error e) {
                 recordFailure(e);
