@@ -339,13 +339,15 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 recordCpuTime();
             }
             workClass = classifier.get();
-            // A search yields to any thread, so a flush or merge that did not would get a whole time slice for each
-            // quantum.
-            boolean writesSegment = workClass == WorkClass.APPLY && kind == TaskKind.OTHER;
-            if (writesSegment || (workClass == WorkClass.SEARCH && pendingStepCount.get() > 0)) {
+            if (workClass == WorkClass.SEARCH && pendingStepCount.get() > 0) {
                 Thread.yield();
             }
-            long quantumNanos = workClass.isYielding() ? awaitQuantum() : QUANTUM_NANOS;
+            long quantumNanos = QUANTUM_NANOS;
+            if (workClass.isYielding()) {
+                quantumNanos = awaitQuantum();
+            } else if (workClass == WorkClass.APPLY && kind == TaskKind.OTHER) {
+                quantumNanos = shareCore();
+            }
             quantumEndNanos = System.nanoTime() + quantumNanos;
         }
 
@@ -406,6 +408,16 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
             }
             return Math.clamp(
                     (long) ((double) (System.nanoTime() - startNanos) / waitRatio), QUANTUM_NANOS, MAX_QUANTUM_NANOS);
+        }
+
+        /**
+         * A search yields to any thread, so a flush or merge must not keep the core for a whole time slice. Returns a quantum
+         * as long as the wait, which leaves it half of the core beside threads that do not yield.
+         */
+        private static long shareCore() {
+            long startNanos = System.nanoTime();
+            Thread.yield();
+            return Math.clamp(System.nanoTime() - startNanos, QUANTUM_NANOS, MAX_QUANTUM_NANOS);
         }
 
         private void recordCpuTime() {
