@@ -327,7 +327,9 @@ def main() -> int:
     time.sleep(REFRESH_SECONDS)
     run_pass(check_class, request_classes, servers, options)
     # The median excludes most of the compilation and merging that follow the first passes.
-    print_table(request_classes, [statistics.median_low(samples[-1 - options.rounds :]) for samples in zip(*idle_samples)])
+    print_table(
+        request_classes, [statistics.median_low(samples[-1 - options.rounds :]) for samples in zip(*idle_samples)]
+    )
     return int(any(request_class.has_failed for request_class in request_classes))
 
 
