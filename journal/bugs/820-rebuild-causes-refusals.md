@@ -8,6 +8,6 @@
 
 **Fix.** Both keep 1/32 of the cores until they have been starved for two minutes; see [rebuild-under-load.md](../rebuild-under-load.md).
 
-**Tests.** `CpuSchedulerTest` and `StarvationTimerTest`.
+**Tests.** `CpuSchedulerTest` and `StarvationTimerTest`. The peak has not been run again.
 
 **Cost.** A lasting overload delays a rebuild, and a large merge, by about 90 s more.

@@ -6,6 +6,6 @@
 
 **Causes.** One thread indexed a shard's chunks and its live records. A large merge slept beside live records although cores were idle. Copies fetched 57 MB/s.
 
-**Fix.** See [rebuild-under-load.md](../rebuild-under-load.md).
+**Fix.** See [rebuild-under-load.md](../rebuild-under-load.md). Its gain has not been measured.
 
 **Tests.** `ParallelLoadTest`, and `CpuSchedulerTest.largeMergeOfARebuildUsesAnIdleCoreBesideItsLiveStream`. No test covers the rate of a copy.
