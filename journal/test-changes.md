@@ -415,7 +415,7 @@ and models, and those of the reproduction scripts since `29a18394`. It also comp
 | `PinnedViewsTest.boundsTheNumberAndTheHeapOfPoints` | **Less strict, and justified:** it demanded that growth closes every point, which was the bug. If the copy to disk fails, the oldest point now stays, even above the heap limit. |
 | `AnalysisLimitsTest`, `LuceneWriterTest` | **A higher limit, and justified.** A replica of indexing version 1 must index a saved document, so its ceiling is 16,000,000 tokens. Home must still refuse more than 2,000,000. |
 | `KnownDifferences` | Stricter: the old rules now confirm their causes, including the three that the last reading criticized. **One new rule is justified:** it demands that OpenSearch's integer sums are the low 32 bits of Tidemark's, and agreement without `mode`. |
-| `history_known15_slow_second_copy.py` gains `--low-min-rate` | As strict without the option, and then it still fails. A pass with the option does not close the bug. |
+| `flow_slow_second_copy.py` gains `--low-min-rate` | As strict without the option, and then it still fails. A pass with the option does not close the bug. |
 | `OrderChecker`; the simulation's `DiskFaults` | The first is as strict: it demands exactly the catalog without indexes that shard streams now carry. The second is stricter: a relay returns to an earlier machine even without a merge. |
 | `BackupIT` | Stricter. Its `load` exits with 1 for one added row that the restored home rewrote, and the counts and the old documents are checked. |
 | `TopHitsTest` | As strict. The Berlin row had asserted a wrong bucket; `requests.txt` now compares that interval and zone with OpenSearch. A new row keeps the bucket in two parts. |
@@ -433,10 +433,10 @@ scripts, but not the new scripts. No checker changed. It ran nothing, and found 
 | `upgrade_load_in_mixed_cluster.py` | **Objection met.** Through each node where the new `load` refuses, that of 0.2.0 must save exactly both rows. |
 | `search_cache_drops_best_phrase_hits.py` | **Objection met.** It compares the count under `min_score` before and after the flush. |
 | `read_point` | **Objection met** in the comments, which now call `RESTARTS=3 ONE_GATEWAY` an open bug. The model is unchanged, and the bug is not fixed. |
-| `history_known15_slow_second_copy.py` | Unchanged. Its bug is still listed as open, as the last reading demanded. |
+| `flow_slow_second_copy.py` | Unchanged. Its bug is still listed as open, as the last reading demanded. |
 | `ElasticdumpCopy` expects a version conflict for a copy onto a deleted id | As strict. The copy must still fail, and the message shows that it had kept version 10. `ApiContractIT` still covers `document_deleted_exception`. |
 | `clients_elasticdump_outage_drops_documents.py`, `clients_migration_steps.py` | As strict. The rows gain the `_version` that the guide's command needs, and `start_opensearch` moved unchanged. |
-| `core_local_rebuild_uses_wan_after_pause.py`, `history_known11_full_disks_stop_reads.py` | As strict without their new options, which add the cases that remain open. |
+| `core_local_rebuild_uses_wan_after_pause.py`, `readpoint_full_disks_stop_reads.py` | As strict without their new options, which add the cases that remain open. |
 | `HeapBudgetTest`, `GatewayRoleTest`, `PinnedViewsTest`, `SearchFixture` | The old cases are as strict. The first gains an expected failure for an open bug. |
 | `ReadFailuresTest`, `SearchBudgetsTest`, `DeleteByQueryTest`, `DocumentReaderTest`, `bin/test` | Stricter: they only gain checks. |
 
@@ -496,7 +496,7 @@ campaign, and did not read most added cases. No checker's rule changed. It wrote
 | The index module's `SimulatedRegion` | **Exempts one more case, and is justified:** a replica may fail if it reports a lack of space, and its process has had disk pressure. |
 | `rebuild_loops_on_small_disk.py`, after a failure | **Less strict, and justified.** Its limit of two deletions now applies to each generation. The third had been counted across the new and the retained one. A loop still fails it, but the rerun did delete the retained replica twice. |
 | `search_many_points_closed_under_writes.py`, after a set-up failure | **Less strict.** Its writer now repeats a 429, but no longer checks the bulk's `errors`, so it would pass if every item were refused. It was not rerun. |
-| `history_known04_leader_fails_during_catch_up.py` | As strict by default. **`--lag-only` is less strict**, and shows only the fixed part of bug 67. |
+| `homelog_leader_fails_during_catch_up.py` | As strict by default. **`--lag-only` is less strict**, and shows only the fixed part of bug 67. |
 | `operator_export_lacks_expired_tombstone.py`, `operator_export_tombstones_and_late_load.py` | As strict about a wrong result. The first also passes if `export` refuses, names the cause and leaves no file; its control must still succeed. |
 | `MappingChangesTest`, `magento.json` | As strict, but **one request that was accepted must now be refused**: adding the date field `news_from`. The searches are unchanged. |
 | `InitCommandTest`, `ClientExamplesIT`, `ReorderBufferTest`, `FrameSenderTest`, `TailProbeTest`, `WriteRulesTest`, the other fixtures and scripts | As strict. They follow new parameters and larger positions, or gain options and type annotations. |

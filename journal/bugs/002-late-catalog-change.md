@@ -20,7 +20,7 @@ its index or rebuild was created after it reached the gateway, and is no longer 
 time only after it had read the catalog; a tester of this fix showed that with `rebuild_put_mapping_gaps`.
 
 **Tests:** `CatalogChangeResendTest`; the scripts `partition_late_index_delete_loses_writes` and
-`recheck_late_catalog_change`. Their faults now mostly delay the request for the timestamp, so only the unit test delays the
+`partition_late_catalog_change`. Their faults now mostly delay the request for the timestamp, so only the unit test delays the
 change itself.
 
 **Cost:** One more round trip to home for each change; not measured. One new request, and one new component of

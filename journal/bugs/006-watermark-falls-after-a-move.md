@@ -12,7 +12,7 @@ disk and the old witness agreed, and the two majorities shared no process.
 A relay that has not merged both peers takes home's position only 31 s after its start. Any other machine's witness has then expired.
 The 2 s for which a witness gave way to home are gone.
 
-**Tests.** `RelayReplacementTest.neverDecreasesAfterAMoveThatTheOnlyLivePeerMissed`, and `history_known14_watermark_decreases.py`. The model now has
+**Tests.** `RelayReplacementTest.neverDecreasesAfterAMoveThatTheOnlyLivePeerMissed`, and `readpoint_watermark_decreases_after_relay_move.py`. The model now has
 two explicit machines. `UNMERGED_MOVE` holds with two restarts (26.1 million states) and with four (83.4 million, with hash compaction), and is violated without the expiry or without the wait. The simulation now returns a relay to an earlier
 machine whether or not it has merged.
 

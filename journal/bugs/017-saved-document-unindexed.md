@@ -16,7 +16,7 @@ already stored unindexed. Now only the oversized fields of a document are omitte
 once, its own or a peer's, and indexes the affected documents again (`OutdatedDocuments`).
 
 **Tests:** `AnalysisLimitsTest.indexesASavedDocumentThatExceedsALaterLimit`, `SavedDocumentTest`; the scripts
-`recheck_known_s9_document_unindexed` and `upgrade_earlier_commit_differs`, also with `--oversized`.
+`upgrade_saved_document_unindexed` and `upgrade_earlier_commit_differs`, also with `--oversized`.
 
 **Cost:** Such a document can take about 256 MB of terms on a replica. The first start reads every source of a version 1 generation, and
 analyzes it if the analyzer's expansion has no bound; not measured. A search of an omitted field misses the document on every replica, and the

@@ -14,7 +14,7 @@ survived, but left up to 930 MB live after full collections. So `HeapPressure` n
 reads with 429, for 2 s after a full collection that leaves over 70% of the heap in use. The peak was then 737 MB. Each
 figure is from one run.
 
-**Tests:** Those of 46, and `HeapPressureTest` for the rule alone; the script `stress_known_s7_heap_overcommit`.
+**Tests:** Those of 46, and `HeapPressureTest` for the rule alone; the script `stress_heap_overcommit`.
 
 **Cost:** Under this overload, on five cores, nearly all large pages get 429, and the admitted bulks outlast the script's
 client timeout of 20 s.

@@ -15,7 +15,7 @@ encoded, which is when most copies of it exist. The test also showed that `ReadQ
 read while the first was delivering a response; it now does.
 
 **Tests:** `SearchBudgetsTest.readThatWaitsForAPermitHoldsNoThreadAndEndsAtItsTimeout`, `FetchBudgetTest`; the script
-`stress_known_s6_permit_wait`.
+`stress_permit_wait_ignores_timeout`.
 
 **Cost:** A read that has to wait repeats the work up to its first megabyte. Not measured.
 

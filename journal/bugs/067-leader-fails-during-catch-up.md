@@ -16,7 +16,7 @@ it, and one more entry has committed. That entry tells the current follower that
 This had been rejected twice, because waiting for the tick slows every write, and because the follower might not know of the tick's commit. The first objection goes
 once the wait applies only during a catch-up, and the second with the further entry.
 
-**Tests.** `DelayedFailoverTest`, `FollowerLagTrackerTest`, and `history_known04_leader_fails_during_catch_up.py --lag-only`: a saved write was invisible for 8.2 s before, and for 0.1 s after.
+**Tests.** `DelayedFailoverTest`, `FollowerLagTrackerTest`, and `homelog_leader_fails_during_catch_up.py --lag-only`: a saved write was invisible for 8.2 s before, and for 0.1 s after.
 
 **Cost.** Up to a tick interval and one commit more for each write during a follower's catch-up, so a client that sends one write at a time saves about ten a second then. Not measured.
 

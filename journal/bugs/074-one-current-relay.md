@@ -9,7 +9,7 @@
 **Fix.** A tick reaches a register only after two relays have synced it: the proposer, and the one that accepts the proposal (see [bug 73](073-read-point-passes-a-restarting-shard.md)). The register's own
 wait for the log is then redundant, and is gone.
 
-**Tests.** `ReadAvailabilityTest.answersWithOneRelayPausedAndAnotherBehind`, `models/point_advance.pml`, and `history_known01_one_current_relay.py`.
+**Tests.** `ReadAvailabilityTest.answersWithOneRelayPausedAndAnotherBehind`, `models/point_advance.pml`, and `readpoint_one_current_relay.py`.
 
 **Cost.** While a relay of 0.2.0 still runs, its candidates can be published before a second relay has synced them. A power loss of a cut-off region in that window can delay its reads, but cannot lower the watermark.
 

@@ -12,7 +12,7 @@
 A paused or restarted copy holds nobody back while it catches up or gets faster; if it does neither for 12 s, writers wait for it too.
 
 **Tests.** `CatchUpLimitTest`, restored on the real `FlowControl`: under 3 s for a copy at 45 to 95% of the write rate, where the original allowed 25 s, and under 15 s at 12 to 30%.
-`CapacitySimulationTest.keepsASlowSecondCopyAbleToTakeOver` and `doesNotSlowWritesForAPausedSecondCopy`, and `history_known15_slow_second_copy.py --low-min-rate`.
+`CapacitySimulationTest.keepsASlowSecondCopyAbleToTakeOver` and `doesNotSlowWritesForAPausedSecondCopy`, and `flow_slow_second_copy.py --low-min-rate`.
 
 **Cost.** Writes in every region slow to the rate of such a copy: in the simulation, from 700 to 420 writes/s for a copy that applies 400.
 

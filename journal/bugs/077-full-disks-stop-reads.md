@@ -9,7 +9,7 @@
 **Fix.** After an I/O error that is no corruption, the node keeps the replica's readers until the reopened replica holds the point, or the point has passed them. A failed read releases them.
 The other shards of the same index no longer move the point past such a shard.
 
-**Tests.** `ReadAvailabilityTest.answersWhileEveryCopyHasAFullDisk`, `CandidateSelectorTest.passesAFailedShardThatHoldsThePointOnlyForAnotherIndex`, and `history_known11_full_disks_stop_reads.py`.
+**Tests.** `ReadAvailabilityTest.answersWhileEveryCopyHasAFullDisk`, `CandidateSelectorTest.passesAFailedShardThatHoldsThePointOnlyForAnotherIndex`, and `readpoint_full_disks_stop_reads.py`.
 
 **Cost.** The retained readers keep their heap and their deleted scratch files meanwhile; not measured.
 

@@ -15,7 +15,7 @@ longest log alone is of no use. The relay then shared its capacity equally, and 
 - A limited relay is the last choice among equals, and a shard leaves it for a better one without the return delay.
 
 **Tests.** `VoterPriorityTest`: two cases fail without the fix, and the third guards against starving the shards.
-`history_known02_shards_starve_relay_peers.py`.
+`region_shards_starve_relay_peers.py`.
 
 **Cost.** One new component in a status, which 0.2.0 ignores and omits. While one peer catches up and the other is current, the WAN
 relay's shards wait for that one's acknowledgements, which are up to 25 ms apart. Not measured.

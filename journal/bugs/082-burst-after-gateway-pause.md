@@ -8,7 +8,7 @@
 
 **Fix.** The assumed capacity is 1.5 times the minimum rate, whose window even a region at that rate applies within 3 s. To keep the ramp as fast, the estimate also rises with samples of half a second.
 
-**Tests.** `FlowControlTest.boundsTheLagOfABurstAfterAPauseOfTheWriters`: 4.1 s before, 2.1 s after. `history_known08_burst_after_gateway_pause.py`: 1.9 s. The campaign's case at 30,000 writes/s was not repeated.
+**Tests.** `FlowControlTest.boundsTheLagOfABurstAfterAPauseOfTheWriters`: 4.1 s before, 2.1 s after. `flow_burst_after_gateway_pause.py`: 1.9 s. The campaign's case at 30,000 writes/s was not repeated.
 
 **Cost.** The first window is 40% smaller. In the simulation, a step from no writes to 15 times the minimum rate delayed a write by at most 482 ms, against 625 ms before.
 

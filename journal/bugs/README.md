@@ -16,11 +16,11 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [1](001-failed-sync-leaves-hole.md) | fixed | loss | After one failed fsync, a follower acknowledges writes behind a hole in its log. A power loss and one empty disk then lose 200 of 200. | `library_failed_sync_loses_saved_writes` |
 | [108](108-read-error-deletes-segment.md) | fixed | loss | A transient read error at the start makes nodes delete their intact Raft segment: 200 of 200 writes are lost. | `raftsync_read_error_deletes_segment` |
 | [109](109-truncated-follower-skips-sync.md) | fixed | loss | After a truncation, a former leader acknowledges entries before it has synced them. The window is narrow. | `raftsync_truncated_follower_skips_sync` † |
-| [2](002-late-catalog-change.md) | fixed | loss | After a cut of 2.5 s, a late `DELETE /index` deletes the recreated index. Late settings revive deleted ids; a late cutover releases the next rebuild. | `partition_late_index_delete_loses_writes` `recheck_late_catalog_change` `rebuild_put_mapping_gaps` |
+| [2](002-late-catalog-change.md) | fixed | loss | After a cut of 2.5 s, a late `DELETE /index` deletes the recreated index. Late settings revive deleted ids; a late cutover releases the next rebuild. | `partition_late_index_delete_loses_writes` `partition_late_catalog_change` `rebuild_put_mapping_gaps` |
 | [3](003-refresh-misses-timed-out-write.md) | fixed | wrong | `_refresh` shows a timed-out write as absent, and it then appears. | `logfaults_refresh_misses_timed_out_write` † |
 | [4](004-dry-run-on-deposed-leader.md) | fixed | wrong | A deposed leader answers dry runs from its old store. | `partition_dry_run_reads_deposed_leader` |
 | [5](005-safe-to-stop-too-early.md) | fixed | wrong | A node is `safe_to_stop` while it serves the only copy. | `partition_drain_safe_to_stop_too_early` |
-| [6](006-watermark-falls-after-a-move.md) | fixed | wrong | A relay returns to an earlier machine: the watermark falls, and a deleted document is back. In the model, three disk losses also reused an incarnation number. | `history_known14_watermark_decreases` |
+| [6](006-watermark-falls-after-a-move.md) | fixed | wrong | A relay returns to an earlier machine: the watermark falls, and a deleted document is back. In the model, three disk losses also reused an incarnation number. | `readpoint_watermark_decreases_after_relay_move` |
 | [7](007-refresh-without-searchable-shard.md) | fixed | wrong | `refresh` and index creation report success while a shard cannot be searched. | `history_refresh_succeeds_without_searchable_shard` |
 | [8](008-delete-by-query-deletes-non-matches.md) | fixed | loss | `_delete_by_query` matches 10,000 documents and deletes all 40,000, with no fault. `now` also advances between its pages. | `search_delete_by_query_deletes_non_matches` `recheck_known_s4_now_advances` |
 | [9](009-paging-omits-missing-values.md) | fixed | wrong | A scroll or `search_after` by a date or long returns 150 of 1,000 documents once they are flushed. | `search_paging_omits_missing_values` |
@@ -31,7 +31,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [14](014-scroll-ignores-freshness.md) | fixed | wrong | A scroll ignores the freshness headers. | `region_scroll_ignores_freshness_headers` |
 | [15](015-float-paging-rounds-twice.md) | fixed | wrong | Paging by a float omits hits or loops at one value, which is rounded twice. | `recheck_float_sort_paging` |
 | [16](016-unconfirmed-field-changes.md) | fixed | wrong | Four mapping changes, and a new date field under a template, empty a field unconfirmed, so `must_not` returns banned listings. | `rebuild_unconfirmed_field_changes` `rebuild_date_field_loses_template_copy` |
-| [17](017-saved-document-unindexed.md) | fixed | wrong | After the upgrade, a saved document is unindexed on one replica only. Hits differ at one watermark, while health is green and `verify` clean. | `recheck_known_s9_document_unindexed` `upgrade_earlier_commit_differs` `upgrade_earlier_commit_differs --oversized` |
+| [17](017-saved-document-unindexed.md) | fixed | wrong | After the upgrade, a saved document is unindexed on one replica only. Hits differ at one watermark, while health is green and `verify` clean. | `upgrade_saved_document_unindexed` `upgrade_earlier_commit_differs` `upgrade_earlier_commit_differs --oversized` |
 | [18](018-put-mapping-deletes-excludes.md) | fixed | leak | `PUT _mapping` deletes `_source.excludes`. The script's second line is bug 103. | `rebuild_put_mapping` |
 | [19](019-read-key-sees-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `ignore_mapping`. | `security_read_key_sees_excluded_fields` |
 | [20](020-revoked-key-open-request.md) | fixed | leak | A key deletes a document 45 s after its revocation. | `upgrade_revoked_key_open_request` |
@@ -64,7 +64,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [42](042-point-in-time-deadlocks-node.md) | fixed | stall | A point in time that expires after a cutover deadlocks the node; the region stood for 315 s. | `partition_point_in_time_deadlocks_node` † |
 | [43](043-dropped-replies.md) | fixed | stall | After a burst of large reads, half get no response: the transport drops replies, and the gateway ignores `timeout`. | `clients_large_reads_hang` |
 | [44](044-bulk-errors-exhaust-heap.md) | fixed | crash | One bulk of 3 MB with failing items exhausts the gateway's heap. | `clients_bulk_errors_exhaust_heap` |
-| [45](045-heap-overcommit.md) | fixed | crash | Large bulks and pages during a rebuild exhaust a heap of 1 GB, which the pools of all roles exceed. | `stress_known_s7_heap_overcommit` |
+| [45](045-heap-overcommit.md) | fixed | crash | Large bulks and pages during a rebuild exhaust a heap of 1 GB, which the pools of all roles exceed. | `stress_heap_overcommit` |
 | [46](046-msearch-exhausts-heap.md) | fixed | crash | Four `_msearch` requests of 4.6 kB exhaust it too. | `stress_msearch_exhausts_heap` |
 | [47](047-one-search-exhausts-heap.md) | fixed | crash | One search ends two of three nodes, in three ways. | `stress_one_search_exhausts_heap` |
 | [48](048-nested-minimum-should-match.md) | fixed | stall | Nested `minimum_should_match` costs 3^depth; eight searches stop the region's reads. | `stress_nested_minimum_should_match` |
@@ -72,7 +72,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [50](050-regex-blocks-gateway.md) | fixed | stall | Regular expressions in one `_msearch` block a gateway's event loop. | `stress_regex_blocks_gateway` |
 | [51](051-large-result-window.md) | fixed | crash | Under a raised `limits.max_result_window`, one search of one document ends the nodes. | `upgrade_large_result_window` |
 | [52](052-highlights-and-distance-sorts.md) | fixed | stall | Highlights and distance sorts run over 20 s under `timeout: 1s`. | `stress_search_ignores_timeout` |
-| [53](053-permit-wait.md) | fixed | stall | The wait for a fetch permit ignores the timeout. | `stress_known_s6_permit_wait` |
+| [53](053-permit-wait.md) | fixed | stall | The wait for a fetch permit ignores the timeout. | `stress_permit_wait_ignores_timeout` |
 | [54](054-slow-top-hits-fails-under-writes.md) | fixed | promise | A slow `top_hits` or `inner_hits` search gets 503 under any writes. | `search_slow_top_hits_fails_under_writes` |
 | [55](055-collapse-exceeds-limits.md) | fixed | promise | `collapse` refuses a page of 24 small hits with 413. | `search_collapse_exceeds_limits` |
 | [56](056-scroll-closed-by-writes.md) | fixed | promise | The only scroll of a cluster is closed under 2,000 writes/s, and so are many points that open in a row. | `clients_scroll_closed_by_writes` `search_concurrent_scrolls_under_writes` `search_many_points_closed_under_writes` † |
@@ -93,7 +93,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [64](064-hung-leader-keeps-leading.md) | fixed | stall | A leader whose disk hangs stops all writes. | `history_leader_disk_hang_stops_writes` |
 | [65](065-unreachable-leader-keeps-leading.md) | fixed | stall | So does one that only its followers reach. | `partition_unreachable_leader_keeps_leading` |
 | [66](066-raft-port-outage-outlasts-cut.md) | fixed | stall | Writes stay stopped for 50 s after a cut of the Raft port has ended. | `partition_raft_port_outage_outlasts_cut` |
-| [67](067-leader-fails-during-catch-up.md) | open | stall | The leader fails while a follower catches up; saved writes now stay visible. Remaining: new writes wait until that follower has the log, which three Raft nodes cannot avoid. | `history_known04_leader_fails_during_catch_up`; fixed part: `history_known04_leader_fails_during_catch_up --lag-only` |
+| [67](067-leader-fails-during-catch-up.md) | open | stall | The leader fails while a follower catches up; saved writes now stay visible. Remaining: new writes wait until that follower has the log, which three Raft nodes cannot avoid. | `homelog_leader_fails_during_catch_up`; fixed part: `homelog_leader_fails_during_catch_up --lag-only` |
 | [68](068-routed-writes-hang.md) | fixed | stall | Writes routed through another region hang for 30 s at a change of leader, and fail. | `history_routed_writes_fail_at_leader_change` |
 | [69](069-gateway-view.md) | fixed | stall | A gateway that is cut only from the leader cannot write, and is green. Health shows one relay's view. | `partition_gateway_view` |
 | [70](070-store-failure-fails-writes.md) | fixed | promise | When the leader's store fails, writes get 503 and are not resent. | `logfaults_store_failure_fails_writes` † |
@@ -105,15 +105,15 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | bug | status | class | what happens | scripts |
 | --- | --- | --- | --- | --- |
 | [73](073-read-point-passes-a-restarting-shard.md) | fixed | stall | A restart or a 2 s pause during a catch-up, or one relay's partial view, leaves an index at 503 with every node up. | `history_read_point_skips_backfilling_index` `region_restart_abandons_old_point` `partition_one_relay_advances_past_replicas` |
-| [74](074-one-current-relay.md) | fixed | stall | With only one current relay, every read gets 503. This failed fault runs 11 and 12. | `history_known01_one_current_relay` |
-| [75](075-slow-second-copy.md) | open | stall | After the loss of the current copy, a slow one answers nothing. Remaining: a copy slower than `write.min_rate` (shown impossible), or, by choice, one under half of the write rate and over a minute behind. | `history_known15_slow_second_copy`; fixed part: `history_known15_slow_second_copy --low-min-rate` |
+| [74](074-one-current-relay.md) | fixed | stall | With only one current relay, every read gets 503. This failed fault runs 11 and 12. | `readpoint_one_current_relay` |
+| [75](075-slow-second-copy.md) | open | stall | After the loss of the current copy, a slow one answers nothing. Remaining: a copy slower than `write.min_rate` (shown impossible), or, by choice, one under half of the write rate and over a minute behind. | `flow_slow_second_copy`; fixed part: `flow_slow_second_copy --low-min-rate` |
 | [76](076-relay-restart-during-catch-up.md) | fixed | stall | Two of three nodes restart during a catch-up, and the region answers nothing. | `history_relay_restart_during_catch_up_stops_reads` |
-| [77](077-full-disks-stop-reads.md) | open | stall | Copies on full disks answer 503, although their last state is intact. Remaining, and shown impossible (move to the limits): while another index advances. | `history_known11_full_disks_stop_reads --other-index`; fixed part: `history_known11_full_disks_stop_reads` |
+| [77](077-full-disks-stop-reads.md) | open | stall | Copies on full disks answer 503, although their last state is intact. Remaining, and shown impossible (move to the limits): while another index advances. | `readpoint_full_disks_stop_reads --other-index`; fixed part: `readpoint_full_disks_stop_reads` |
 | [78](078-flow-control-turned-off.md) | fixed | promise | Creating an index, or a change of leader, turns flow control off: 20 s of lag. | `history_new_index_disables_flow_control` `history_leader_change_disables_flow_control` |
-| [79](079-shards-starve-relay-peers.md) | fixed | stall | Shards move to the only current relay and starve its peers. This failed fault runs 1, 11 and 12. | `history_known02_shards_starve_relay_peers` † |
+| [79](079-shards-starve-relay-peers.md) | fixed | stall | Shards move to the only current relay and starve its peers. This failed fault runs 1, 11 and 12. | `region_shards_starve_relay_peers` † |
 | [80](080-region-follows-minority-log-node.md) | fixed | stall | A region stands while its source relay reaches only a minority log node. | `partition_region_follows_minority_log_node` |
 | [81](081-large-frame-stalls-slow-link.md) | open | stall | A bulk of 3 MB stops replication over a slow link. Remaining: without flow control, a dip below the write rate on a link with a short queue costs up to 4.1 s of lag where 2 s is explained (`SlowLinkTest`). | none; fixed part: `region_large_frame_stalls_slow_link` `flow_link_dip_on_short_queue` |
-| [82](082-burst-after-gateway-pause.md) | fixed | promise | The burst after a gateway's pause takes 3.4 to 3.9 s. | `history_known08_burst_after_gateway_pause` † |
+| [82](082-burst-after-gateway-pause.md) | fixed | promise | The burst after a gateway's pause takes 3.4 to 3.9 s. | `flow_burst_after_gateway_pause` † |
 | [83](083-two-wan-copies.md) | fixed | promise | Two relays pull the WAN copy after a leader's death. Bug 82 suffices to explain two of run 12's three lags of 3.7 to 4.0 s; the third has no record. | `region_two_wan_copies_after_leader_death` † |
 | [84](084-slow-region-holds-nobody-back.md) | open | promise | A slow region exceeds 3 s; writers are now held back. Remaining: a sudden fall to about a quarter of the write rate or less, and a region below `write.min_rate`. | `region_impaired_link_exceeds_lag` `region_slow_nodes_exceed_lag` †; fixed part: `region_slow_nodes_exceed_lag --half-load` † |
 | [85](085-hung-disk-stalls-catch-up.md) | fixed | stall | One hung disk stops the whole region's catch-up. | `region_hung_disk_stalls_catch_up` |
@@ -402,7 +402,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 | limit | why | script |
 | --- | --- | --- |
-| One node of three is dead and another reboots: service stops. | That node cannot tell its disk from an old one, so an answer could be wrong. | `history_known16_dead_node_and_reboot` |
+| One node of three is dead and another reboots: service stops. | That node cannot tell its disk from an old one, so an answer could be wrong. | `region_dead_node_and_reboot_stop_service` |
 | Half or more of a group have old, empty or corrupt disks at once. | No copy may remain. | |
 | A restore lacks writes that neither the backup nor a region holds, such as tombstones from before the relays' logs. | The same | |
 | Two of three relays return after 30 s while their region is cut off: no reads (151). | They cannot tell that from a run in which one of them confirmed a later point on another machine. | |
