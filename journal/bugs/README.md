@@ -5,7 +5,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 - **Class:** *loss* of confirmed data, *wrong* answer, *leak*, *crash*, *stall*, or another broken *promise*.
 - **Scripts** are in [`rig/scripts/repro`](../../docs/testing.md#reproduction-scripts). Their runner reads these tables, and expects the scripts of an `open` bug to fail,
-  except those of its fixed part.
+  except those of its fixed part. A name without backticks is a Java test. Some entries still name a [script that such a test has replaced](../replaced-scripts.md).
   A † marks a race or a thin timing margin, where one pass proves nothing.
 - Scripts and entries cite [promises](promises.md) by id, such as BR-02.
 
@@ -22,18 +22,18 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [5](005-safe-to-stop-too-early.md) | fixed | wrong | A node is `safe_to_stop` while it serves the only copy. | `partition_drain_safe_to_stop_too_early` |
 | [6](006-watermark-falls-after-a-move.md) | fixed | wrong | A relay returns to an earlier machine: the watermark falls, and a deleted document is back. In the model, three disk losses also reused an incarnation number. | `readpoint_watermark_decreases_after_relay_move` |
 | [7](007-refresh-without-searchable-shard.md) | fixed | wrong | `refresh` and index creation report success while a shard cannot be searched. | `history_refresh_succeeds_without_searchable_shard` |
-| [8](008-delete-by-query-deletes-non-matches.md) | fixed | loss | `_delete_by_query` matches 10,000 documents and deletes all 40,000, with no fault. `now` also advances between its pages. | `search_delete_by_query_deletes_non_matches` `recheck_known_s4_now_advances` |
+| [8](008-delete-by-query-deletes-non-matches.md) | fixed | loss | `_delete_by_query` matches 10,000 documents and deletes all 40,000, with no fault. `now` also advances between its pages. | `search_delete_by_query_deletes_non_matches`; DeleteByQueryTest |
 | [9](009-paging-omits-missing-values.md) | fixed | wrong | A scroll or `search_after` by a date or long returns 150 of 1,000 documents once they are flushed. | `search_paging_omits_missing_values` |
 | [10](010-aggregation-cache-counts-deleted.md) | fixed | wrong | The aggregation cache keeps counting a deleted document. | `search_aggregation_cache_counts_deleted` |
 | [11](011-min-score-fails-on-deleted.md) | fixed | wrong | Under `min_score`, a deleted document makes the search fail with 400. | `search_min_score_fails_on_deleted` |
 | [12](012-replicas-score-differently.md) | fixed | wrong | Replicas score differently at one watermark, so a page repeats a hit. | `search_scores_change_at_one_watermark` |
-| [13](013-date-range-numeric-bounds.md) | fixed | wrong | `date_range` misreads numeric bounds. Five smaller differences from OpenSearch. | `search_date_range_numeric_bounds` |
+| [13](013-date-range-numeric-bounds.md) | fixed | wrong | `date_range` misreads numeric bounds. Five smaller differences from OpenSearch. | AggregationParametersTest, ScrollTest, ReplicaScoresTest |
 | [14](014-scroll-ignores-freshness.md) | fixed | wrong | A scroll ignores the freshness headers. | `region_scroll_ignores_freshness_headers` |
 | [15](015-float-paging-rounds-twice.md) | fixed | wrong | Paging by a float omits hits or loops at one value, which is rounded twice. | `recheck_float_sort_paging` |
-| [16](016-unconfirmed-field-changes.md) | fixed | wrong | Four mapping changes, and a new date field under a template, empty a field unconfirmed, so `must_not` returns banned listings. | `rebuild_unconfirmed_field_changes` `rebuild_date_field_loses_template_copy` |
+| [16](016-unconfirmed-field-changes.md) | fixed | wrong | Four mapping changes, and a new date field under a template, empty a field unconfirmed, so `must_not` returns banned listings. | `rebuild_unconfirmed_field_changes`; MappingChangesTest |
 | [17](017-saved-document-unindexed.md) | fixed | wrong | After the upgrade, a saved document is unindexed on one replica only. Hits differ at one watermark, while health is green and `verify` clean. | `upgrade_saved_document_unindexed` `upgrade_earlier_commit_differs` `upgrade_earlier_commit_differs --oversized` |
 | [18](018-put-mapping-deletes-excludes.md) | fixed | leak | `PUT _mapping` deletes `_source.excludes`. The script's second line is bug 103. | `rebuild_put_mapping` |
-| [19](019-read-key-sees-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `ignore_mapping`. | `security_read_key_sees_excluded_fields` |
+| [19](019-read-key-sees-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `ignore_mapping`. | ReadRoutesTest |
 | [20](020-revoked-key-open-request.md) | fixed | leak | A key deletes a document 45 s after its revocation. | `upgrade_revoked_key_open_request` |
 | [21](021-export-after-lost-majority.md) | fixed | loss | After a lost majority, `export` and `load` revive deleted documents or delete saved ones, with exit code 0. | `operator_export_after_lost_majority` |
 | [22](022-export-after-index-change.md) | fixed | loss | An alias, a recreated index or a changed setting after the backup loses writes and deletes. | `operator_export_after_index_change` |
@@ -41,14 +41,14 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [24](024-export-fails-on-saved-documents.md) | fixed | loss | One truncated emoji, or 100 large documents, fail the whole export. Number literals change. | `operator_export_fails_on_saved_documents` |
 | [25](025-reseed-promotes-canary.md) | fixed | wrong | A re-seed gives a canary's layout to every region, with no rollback. | `operator_reseed_promotes_canary` |
 | [26](026-export-tombstones-and-late-load.md) | fixed | wrong | `export` omitted tombstones, a late load outranked newer writes, and a region followed a restored history, or met `min_watermark` with a lost one. | `operator_min_watermark_met_by_lost_history` `operator_min_watermark_met_by_lost_history --ahead-of-clock` `operator_min_watermark_met_by_lost_history --restore` `operator_min_watermark_after_rollback` `readpoint_region_follows_restored_history` `operator_export_lacks_expired_tombstone` `operator_export_tombstones_and_late_load` |
-| [27](027-load-wrong-delimiter.md) | fixed | wrong | A valid CSV is split at the wrong character, and two stray quotes join the rows between them. | `clients_load_wrong_delimiter` `clients_load_guesses_ambiguous_table` |
+| [27](027-load-wrong-delimiter.md) | fixed | wrong | A valid CSV is split at the wrong character, and two stray quotes join the rows between them. | DocumentReaderTest |
 | [28](028-load-late-bulk.md) | fixed | loss | A bulk that `load` has repeated arrives late, and turns `sold` back to `available`. | `clients_load_late_bulk_overwrites` |
 | [29](029-elasticdump-drops-batches.md) | fixed | loss | The documented elasticdump copy drops thousands of documents after a link cut. | `clients_elasticdump_outage_drops_documents` † |
 | [30](030-migration-steps.md) | fixed | loss | The guide's steps lose a listing, revive one and round longs. Copies in both directions drop excluded fields. | `clients_migration_steps` |
-| [31](031-load-alters-values.md) | fixed | wrong | Postal codes, time slots, order numbers and large integers are changed. | `clients_load_alters_values` |
-| [32](032-load-date-order-and-headers.md) | fixed | wrong | `--date-order mdy` is ignored, a time is dropped, the id `1.0` is not `1`, and the header `No.` is refused. | `recheck_load_date_order_and_headers` |
-| [33](033-load-replaces-new-document.md) | fixed | loss | By default `load` replaces a document that was just created through the API. Seen once. | `clients_load_replaces_and_drops_currency` |
-| [34](034-load-drops-currencies.md) | fixed | wrong | `$10` and `€10` both become 10, and `50¢` becomes 50. Seen once. | `clients_load_replaces_and_drops_currency` |
+| [31](031-load-alters-values.md) | fixed | wrong | Postal codes, time slots, order numbers and large integers are changed. | DocumentReaderTest |
+| [32](032-load-date-order-and-headers.md) | fixed | wrong | `--date-order mdy` is ignored, a time is dropped, the id `1.0` is not `1`, and the header `No.` is refused. | DocumentReaderTest |
+| [33](033-load-replaces-new-document.md) | fixed | loss | By default `load` replaces a document that was just created through the API. Seen once. | ToolCommandsIT |
+| [34](034-load-drops-currencies.md) | fixed | wrong | `$10` and `€10` both become 10, and `50¢` becomes 50. Seen once. | DocumentReaderTest |
 
 ## A request, document or definition crashes or hangs nodes
 
@@ -74,7 +74,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [52](052-highlights-and-distance-sorts.md) | fixed | stall | Highlights and distance sorts run over 20 s under `timeout: 1s`. | `stress_search_ignores_timeout` |
 | [53](053-permit-wait.md) | fixed | stall | The wait for a fetch permit ignores the timeout. | `stress_permit_wait_ignores_timeout` |
 | [54](054-slow-top-hits-fails-under-writes.md) | fixed | promise | A slow `top_hits` or `inner_hits` search gets 503 under any writes. | `search_slow_top_hits_fails_under_writes` |
-| [55](055-collapse-exceeds-limits.md) | fixed | promise | `collapse` refuses a page of 24 small hits with 413. | `search_collapse_exceeds_limits` |
+| [55](055-collapse-exceeds-limits.md) | fixed | promise | `collapse` refuses a page of 24 small hits with 413. | TopHitsTest |
 | [56](056-scroll-closed-by-writes.md) | fixed | promise | The only scroll of a cluster is closed under 2,000 writes/s, and so are many points that open in a row. | `clients_scroll_closed_by_writes` `search_concurrent_scrolls_under_writes` `search_many_points_closed_under_writes` † |
 
 ## Home stops or fails writes after an ordinary fault
@@ -143,7 +143,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [104](104-high-level-client-refused.md) | fixed | promise | The high-level client's upsert, `deleteByQuery`, `putMapping` and `createPit` get 400. | `clients_high_level_client_refused` |
 | [105](105-load-stops-early.md) | fixed | promise | `load` ends at one skipped id, and at once if its gateway is restarting. | `clients_load_stops_early` |
 | [106](106-small-api-differences.md) | fixed | promise | Eight small ones; in one, a pipelined get overtakes its `_refresh` †. | `clients_small_api_differences` |
-| [107](107-null-sort-settings.md) | fixed | promise | A rebuild refuses null sort settings. | `history_rebuild_refuses_null_sort` |
+| [107](107-null-sort-settings.md) | fixed | promise | A rebuild refuses null sort settings. | LayoutsTest |
 
 ## Found during the fixes
 
@@ -152,11 +152,11 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [112](112-leaf-relay-blocks-restored-region.md) | fixed | stall | A leaf relay that survives home's loss keeps the restored region at 503. | `operator_leaf_relay_blocks_restored_region` |
 | [113](113-cache-drops-best-phrase-hits.md) | fixed | wrong | Once its field is cached, `match_phrase` omits the best hits. | `search_cache_drops_best_phrase_hits` |
 | [114](114-highlight-returns-excluded-fields.md) | fixed | leak | `highlight` returns the text of excluded fields. | `security_highlight_returns_excluded_fields` |
-| [115](115-geohash-box-omits-matches.md) | fixed | loss | A `geo_bounding_box` with geohash corners omits matches, so `_delete_by_query` under `must_not` deletes them. | `search_geohash_box_omits_matches` |
+| [115](115-geohash-box-omits-matches.md) | fixed | loss | A `geo_bounding_box` with geohash corners omits matches, so `_delete_by_query` under `must_not` deletes them. | SearchParametersTest |
 | [116](116-range-bucket-rounds-long-bounds.md) | fixed | wrong | `range` buckets round long bounds above 2^53. | `search_range_bucket_rounds_long_bounds` |
-| [117](117-parameter-differences.md) | fixed | wrong | Seven unlisted differences from OpenSearch. | `search_mapping_format_prefix` `search_parameter_differences` |
+| [117](117-parameter-differences.md) | fixed | wrong | Seven unlisted differences from OpenSearch. | `search_parameter_differences`; IndexingVersionTest |
 | [118](118-preview-with-unindexed-document.md) | fixed | wrong | A preview answers from a generation that stored a document unindexed. | `core_preview_answers_with_unindexed_document` |
-| [119](119-delete-by-query-hides-conflicts.md) | fixed | wrong | `_delete_by_query` skips a changed match, and reports no conflict. | `core_delete_by_query_hides_conflicts` |
+| [119](119-delete-by-query-hides-conflicts.md) | fixed | wrong | `_delete_by_query` skips a changed match, and reports no conflict. | DeleteByQueryTest |
 | [120](120-dead-joining-node-blocks-membership.md) | fixed | stall | A log node that dies while it joins blocks every later membership change. | `operator_dead_joining_log_node_blocks_membership` |
 | [121](121-certificates-lose-http-name.md) | fixed | promise | `init` for a replacement or a new CA drops `--http-name`. | `operator_certificates_lose_http_name` |
 | [122](122-put-mapping-releases-region.md) | fixed | promise | `PUT _mapping` during an outage switches a region that was never released. | `core_put_mapping_releases_manual_cutover` |
@@ -186,7 +186,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [146](146-revoked-key-waiting-read.md) | fixed | leak | A revoked key reads later writes through a read that waits for `min_watermark`. | `security_revoked_key_waiting_read` |
 | [147](147-migration-drops-versions.md) | fixed | loss | The migration guide's copy drops external versions. | `clients_migration_drops_versions` |
 | [148](148-preview-returns-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `?generation=`. | `security_preview_returns_excluded_fields` |
-| [149](149-load-merges-ids.md) | fixed | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and reads one column of lists as a table. | `clients_load_merges_ids_and_misreads_delimiter` `clients_load_guesses_ambiguous_table` |
+| [149](149-load-merges-ids.md) | fixed | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and reads one column of lists as a table. | `clients_load_merges_ids_and_misreads_delimiter`; DocumentReaderTest |
 | [150](150-delete-by-query-loses-snapshot.md) | fixed | promise | Caused by the fix of 8: under bulk writes, overlapping `_delete_by_query` requests stop halfway. | `search_delete_by_query_loses_snapshot` |
 | [151](151-expired-witness-stops-reads.md) | open | stall | The cost of the fix of 6: two of three relays that return after 30 s answer nothing. Remaining, and shown impossible (move to the limits): while their region is cut off. | `readpoint_expired_witness_stops_reads`; fixed part: `readpoint_expired_witness_stops_reads --connected` |
 | [152](152-passed-shard-stalls-other-indexes.md) | fixed | stall | Caused by the fix of 73: after a short cut, a shard that backfills stops every other index. | `readpoint_passed_shard_stalls_other_indexes` |
@@ -197,11 +197,11 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [157](157-directory-sync-ignored.md) | fixed | promise | A replica takes its commits for durable although the sync of their directory failed. | `region_failed_directory_sync_ignored` |
 | [158](158-large-definition-not-rebuilt.md) | fixed | promise | A definition over 2 MB can be created, but not rebuilt. | `rebuild_large_definition_refused` |
 | [159](159-preview-refused-after-correction.md) | fixed | promise | Caused by the fix of 118: a ready region refuses previews for a document that has been corrected. | `rebuild_preview_refused_after_correction` |
-| [161](161-exists-ignores-unmapped-fields.md) | fixed | loss | With `dynamic` omitted, `exists` and field patterns skip unmapped fields, so `_delete_by_query` deletes documents that do not match. | `search_exists_ignores_unmapped_fields` |
+| [161](161-exists-ignores-unmapped-fields.md) | fixed | loss | With `dynamic` omitted, `exists` and field patterns skip unmapped fields, so `_delete_by_query` deletes documents that do not match. | UnmappedFieldCheckTest |
 | [162](162-synonym-rules-differ.md) | fixed | wrong | Synonym rules pass through earlier synonym filters and `preserve_original`. | `search_synonym_rules_differ` |
 | [163](163-busy-workers-delay-revocation.md) | fixed | leak | Heavy reads delay the revocation of a key by over 20 s. | `security_busy_workers_delay_revocation` |
-| [164](164-load-alters-codes-and-ids.md) | fixed | wrong | `load` changes codes and time slots, and takes wrong ids. | `clients_load_alters_codes_and_ids` |
-| [165](165-missing-and-max-docs.md) | fixed | wrong | A URL's `max_docs` replaces a lower one in the body. A date sort misreads a quoted `missing`. | `search_missing_and_max_docs_differ` |
+| [164](164-load-alters-codes-and-ids.md) | fixed | wrong | `load` changes codes and time slots, and takes wrong ids. | DocumentReaderTest |
+| [165](165-missing-and-max-docs.md) | fixed | wrong | A URL's `max_docs` replaces a lower one in the body. A date sort misreads a quoted `missing`. | SortValuesTest, DeleteByQueryTest |
 | [166](166-load-refuses-moved-alias.md) | fixed | wrong | Caused by the fix of 143: `load` leaves an alias behind if its old index was loaded first. | `operator_load_refuses_moved_alias` `operator_load_refuses_moved_alias --leader-change` |
 | [167](167-load-rejects-relisted-id.md) | fixed | loss | `load` rejects a document that was relisted while `allow_recreate` was briefly on. | `operator_load_rejects_relisted_id` |
 | [168](168-relay-index-node-without-inbound-connections.md) | fixed | stall | An index node that is also a relay, and accepts no connections, stalls rebuilds and other indexes. | `partition_relay_index_node_without_inbound_connections` |
@@ -234,7 +234,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [195](195-small-requests-block-nodes.md) | fixed | crash | Alias actions of 300 kB end a node. Long wildcard patterns block its workers. | `stress_small_request_blocks_node` |
 | [196](196-dead-relay-blocks-restored-region.md) | fixed | stall | Caused by the fix of 26: one dead relay keeps a region from following a restore that lost nothing. | `readpoint_dead_relay_blocks_restored_region` |
 | [197](197-recovering-region-limits-writers.md) | fixed | promise | A region that returns during a pause of the writers makes them get 429. | `flow_recovering_region_limits_writers` |
-| [198](198-pattern-error-quotes-hidden-keys.md) | fixed | leak | Caused by the fix of 161: the 400 for a field pattern reveals the keys of a hidden object. | `security_pattern_error_quotes_hidden_keys` |
+| [198](198-pattern-error-quotes-hidden-keys.md) | fixed | leak | Caused by the fix of 161: the 400 for a field pattern reveals the keys of a hidden object. | UnmappedFieldCheckTest |
 | [199](199-half-hour-bucket.md) | fixed | wrong | `calendar_interval: hour` has an extra bucket in `Australia/Lord_Howe`. | none |
 | [200](200-delete-by-query-reserves-no-memory.md) | fixed | promise | The pages of `_delete_by_query` reserve no gateway memory. | none |
 | [201](201-emptied-log-node-never-rejoins.md) | fixed | stall | An emptied log node never rejoins if the leader's appender for it fails once. | `logfaults_failed_appender_strands_member` |
@@ -267,7 +267,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [228](228-filter-path-and-explain-outlast-timeout.md) | fixed | stall | `filter_path` and `_explain` outlast their timeout and their client, and bulks fail meanwhile. | `stress_requests_outlast_timeout` `stress_filter_path_outlasts_timeout` |
 | [229](229-search-parsing-exhausts-heap.md) | fixed | crash | Parsing one search exhausts a gateway's heap. | `stress_search_parsing_exhausts_heap` |
 | [230](230-delete-by-query-ignores-new-field.md) | fixed | loss | Caused by the fix of 103: in a region that has not switched, `_delete_by_query` takes an acknowledged new field for absent. | `rebuild_delete_by_query_ignores_new_field` `rebuild_hidden_field_ends_added_field_check` |
-| [231](231-unindexed-field-taken-for-absent.md) | fixed | loss | `ignore_unmapped`, and `exists` on a stored or nested field, take an unindexed field for absent. | `search_geo_query_ignores_unmapped_field` `search_rare_names_and_parameters_differ stored_field include_in_root` |
+| [231](231-unindexed-field-taken-for-absent.md) | fixed | loss | `ignore_unmapped`, and `exists` on a stored or nested field, take an unindexed field for absent. | `search_rare_names_and_parameters_differ stored_field include_in_root`; DynamicMappingTest |
 | [232](232-later-rebuild-loses-rollback.md) | fixed | promise | A rebuild that starts during a cut loses a canary's rollback. | `rebuild_later_rebuild_loses_rollback` `rebuild_later_rebuild_loses_rollback --failed` `rebuild_later_rebuild_loses_rollback --automatic` |
 | [233](233-no-relay-shown-as-taking-over.md) | fixed | promise | With two dead relays and a lagging survivor, `cluster nodes` names no relay as taking over. | `operator_dead_relays_with_lagging_survivor` |
 | [234](234-restarted-leader-lacks-receipt.md) | fixed | promise | A write fails at a change of leader if the next leader has restarted since it was sent. | `logfaults_restarted_leader_lacks_receipt` `logfaults_restarted_leader_lacks_receipt --wipe` |
@@ -278,7 +278,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [239](239-export-from-region-with-shorter-log.md) | fixed | loss | An export omits writes that another region with the same watermark holds. | `operator_export_from_region_with_shorter_log` † |
 | [240](240-blocked-apply-keeps-writes.md) | fixed | stall | A former leader whose apply is blocked keeps writes until they fail. | `logdelay_blocked_apply_keeps_writes` |
 | [241](241-jump-inflates-capacity.md) | fixed | promise | Caused by the fix of 26: after a region has replayed a jump of positions, no burst to it is bounded. | `flow_jump_inflates_region_capacity` † |
-| [242](242-rebuild-drops-values-unconfirmed.md) | fixed | wrong | A rebuild empties a field without confirmation, by `ignore_above`, `null_value` or `ignore_malformed`. | `rebuild_drops_values_unconfirmed` |
+| [242](242-rebuild-drops-values-unconfirmed.md) | fixed | wrong | A rebuild empties a field without confirmation, by `ignore_above`, `null_value` or `ignore_malformed`. | MappingChangesTest, RebuildTest |
 | [243](243-null-bound-of-range.md) | fixed | wrong | A null bound beside another bound of a `range` query differs from OpenSearch. | `search_rare_names_and_parameters_differ null_bound` |
 | [244](244-collapse-by-field-named-score.md) | fixed | wrong | `collapse` by a field named `_score` returns one group. | `search_rare_names_and_parameters_differ score_field` |
 | [245](245-sub-aggregation-named-key.md) | fixed | promise | A sub-aggregation named `key` or `doc_count` beside `top_hits` gets 500. | `search_rare_names_and_parameters_differ bucket_key` |
@@ -291,15 +291,15 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [253](253-load-reverts-canary-settings.md) | fixed | wrong | The export of a region that has not switched makes `load` revert a canary's settings. | `operator_load_reverts_canary_settings` |
 | [254](254-unmarked-rollback.md) | fixed | wrong | As 208, if the rolled-back home's first leader restarts before its election. | `readpoint_unmarked_rollback` |
 | [255](255-hung-follower-becomes-leader.md) | fixed | stall | A leader hands over to a follower whose store hangs. | `logdelay_hung_follower_becomes_leader` |
-| [256](256-delete-by-query-ignores-widened-field.md) | fixed | loss | A gap in the fix of 230: `_delete_by_query` misses values that the newer generation adds to an existing field. | `rebuild_delete_by_query_ignores_widened_field` |
+| [256](256-delete-by-query-ignores-widened-field.md) | fixed | loss | A gap in the fix of 230: `_delete_by_query` misses values that the newer generation adds to an existing field. | AddedFieldTest |
 | [257](257-evicted-receipt-fails-write.md) | fixed | promise | A write fails at a change of leader if later receipts have displaced its own. | `logfaults_restarted_leader_lacks_receipt --evicted` `logfaults_restarted_leader_lacks_receipt --evicted --restarted` |
 | [258](258-green-gateway-refuses-writes.md) | fixed | promise | Just after a cut, a green gateway refuses writes. | `region_write_refused_after_heal` † |
 | [259](259-delete-by-query-precedes-cutover-record.md) | fixed | loss | A gap in the fix of 230: right after `PUT _mapping` or a rollback, `_delete_by_query` takes the field for absent. | `rebuild_delete_by_query_precedes_cutover_record` † |
 | [260](260-delete-by-query-ignores-widened-type.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` misses the values that a wider type adds. | `rebuild_delete_by_query_ignores_widened_type` |
-| [261](261-aborted-rebuild-loses-strict-rollback.md) | fixed | promise | A gap in the fix of 232: an aborted rebuild loses the rollback of a canary that adds a field under `dynamic: strict`. | `rebuild_aborted_rebuild_loses_strict_rollback` |
-| [262](262-load-misreads-dates.md) | fixed | wrong | `load` swaps day and month despite `--date-format`, and takes compact dates for epoch milliseconds. | `clients_load_misreads_dates` |
+| [261](261-aborted-rebuild-loses-strict-rollback.md) | fixed | promise | A gap in the fix of 232: an aborted rebuild loses the rollback of a canary that adds a field under `dynamic: strict`. | InterruptedRebuildTest |
+| [262](262-load-misreads-dates.md) | fixed | wrong | `load` swaps day and month despite `--date-format`, and takes compact dates for epoch milliseconds. | DocumentReaderTest |
 | [263](263-load-ignores-added-field.md) | fixed | wrong | Through a region that has not switched, `load` leaves a new numeric field unconverted. | `clients_load_ignores_added_field` |
-| [264](264-put-mapping-hides-failure.md) | fixed | promise | `PUT _mapping` returns 200 after its timeout although its rebuild has failed. | `rebuild_put_mapping_hides_failure` |
+| [264](264-put-mapping-hides-failure.md) | fixed | promise | `PUT _mapping` returns 200 after its timeout although its rebuild has failed. | GatewayRoleTest |
 | [265](265-late-delete-behind-proxy.md) | fixed | loss | A `DELETE /index` on an open connection to a paused gateway deletes the recreated index. | `rebuild_late_delete_behind_proxy` |
 | [266](266-repeated-hour-and-filter-path.md) | fixed | wrong | A repeated local time in `Europe/London`, and an excluding `filter_path`, differ from OpenSearch. | `search_repeated_hour_and_filter_path_differ` |
 | [267](267-coalesced-expensive-update.md) | fixed | promise | Single writes wait for another client's small update of an expensive document. | `stress_request_delays_single_writes update` † |

@@ -171,12 +171,6 @@ class SecureDeployment:
             self.balanced_nodes = self.balanced_nodes | {node}
         log_step(f"green: {nodes}")
 
-    def upgrade_node(self, node: str, home: Path) -> None:
-        self.stop_nodes([node])
-        self.install_release(node, home)
-        self.start_node(node)
-        self.wait_for_green([node])
-
     def replace_config_entry(self, old_node: str, new_node: str) -> None:
         file = self.config_directory / "cluster.yaml"
         text = file.read_text().replace(old_node, new_node)

@@ -85,11 +85,6 @@ def list_replicas(cluster: Cluster, region: str = REGION) -> dict[str, list[str]
     return dict(sorted(replicas.items(), key=lambda item: [*map(int, item[0].split("-"))]))
 
 
-def start_nodes(cluster: Cluster, nodes: list[str]) -> None:
-    with ThreadPoolExecutor(len(nodes)) as executor:
-        list(executor.map(lambda node: cluster.run_local("start", node), nodes))
-
-
 def get_health(url: str) -> dict:
     response = send_request("GET", f"{url}/_cluster/health", timeout=10)
     return response.body if response.status == 200 else {"status": f"HTTP {response.status}", "problems": []}
