@@ -23,13 +23,13 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [6](006-watermark-falls-after-a-move.md) | fixed | wrong | A relay returns to an earlier machine: the watermark falls, and a deleted document is back. In the model, three disk losses also reused an incarnation number. | `readpoint_watermark_decreases_after_relay_move` |
 | [7](007-refresh-without-searchable-shard.md) | fixed | wrong | `refresh` and index creation report success while a shard cannot be searched. | `history_refresh_succeeds_without_searchable_shard` |
 | [8](008-delete-by-query-deletes-non-matches.md) | fixed | loss | `_delete_by_query` matches 10,000 documents and deletes all 40,000, with no fault. `now` also advances between its pages. | `search_delete_by_query_deletes_non_matches`; DeleteByQueryTest |
-| [9](009-paging-omits-missing-values.md) | fixed | wrong | A scroll or `search_after` by a date or long returns 150 of 1,000 documents once they are flushed. | `search_paging_omits_missing_values` |
-| [10](010-aggregation-cache-counts-deleted.md) | fixed | wrong | The aggregation cache keeps counting a deleted document. | `search_aggregation_cache_counts_deleted` |
-| [11](011-min-score-fails-on-deleted.md) | fixed | wrong | Under `min_score`, a deleted document makes the search fail with 400. | `search_min_score_fails_on_deleted` |
+| [9](009-paging-omits-missing-values.md) | fixed | wrong | A scroll or `search_after` by a date or long returns 150 of 1,000 documents once they are flushed. | SortValuesTest |
+| [10](010-aggregation-cache-counts-deleted.md) | fixed | wrong | The aggregation cache keeps counting a deleted document. | DeletedDocumentsTest |
+| [11](011-min-score-fails-on-deleted.md) | fixed | wrong | Under `min_score`, a deleted document makes the search fail with 400. | DeletedDocumentsTest |
 | [12](012-replicas-score-differently.md) | fixed | wrong | Replicas score differently at one watermark, so a page repeats a hit. | `search_scores_change_at_one_watermark` |
 | [13](013-date-range-numeric-bounds.md) | fixed | wrong | `date_range` misreads numeric bounds. Five smaller differences from OpenSearch. | AggregationParametersTest, ScrollTest, ReplicaScoresTest |
 | [14](014-scroll-ignores-freshness.md) | fixed | wrong | A scroll ignores the freshness headers. | `region_scroll_ignores_freshness_headers` |
-| [15](015-float-paging-rounds-twice.md) | fixed | wrong | Paging by a float omits hits or loops at one value, which is rounded twice. | `recheck_float_sort_paging` |
+| [15](015-float-paging-rounds-twice.md) | fixed | wrong | Paging by a float omits hits or loops at one value, which is rounded twice. | SortValuesTest |
 | [16](016-unconfirmed-field-changes.md) | fixed | wrong | Four mapping changes, and a new date field under a template, empty a field unconfirmed, so `must_not` returns banned listings. | `rebuild_unconfirmed_field_changes`; MappingChangesTest |
 | [17](017-saved-document-unindexed.md) | fixed | wrong | After the upgrade, a saved document is unindexed on one replica only. Hits differ at one watermark, while health is green and `verify` clean. | `upgrade_saved_document_unindexed` `upgrade_earlier_commit_differs` `upgrade_earlier_commit_differs --oversized` |
 | [18](018-put-mapping-deletes-excludes.md) | fixed | leak | `PUT _mapping` deletes `_source.excludes`. The script's second line is bug 103. | `rebuild_put_mapping` |
@@ -179,14 +179,14 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [139](139-unreadable-state-file-blocks-start.md) | fixed | crash | A bad sector in a small, rebuildable file ends the node at every start. | `raftsync_unreadable_state_file_blocks_start` |
 | [140](140-snapshot-before-reboot-defeats-witness.md) | fixed | loss | Disk snapshots from before the last reboot defeat valid witnesses. | `homelog_snapshot_before_reboot_defeats_witness` |
 | [141](141-bounded-analysis-still-stalls.md) | fixed | stall | Analysis within the step limit stalls a region, dry runs and searches. | `stress_accepted_documents_delay_replicas` `stress_accepted_documents_delay_replicas --stemmers` `stress_accepted_documents_delay_replicas --trigrams` † `stress_analysis_within_step_limit` `stress_normalizer_ignores_timeout` |
-| [142](142-excluded-point-drops-highlights.md) | fixed | wrong | Caused by the fix of 114: excluding a `geo_point`'s coordinates drops every highlight. | `search_excluded_point_drops_highlights` |
+| [142](142-excluded-point-drops-highlights.md) | fixed | wrong | Caused by the fix of 114: excluding a `geo_point`'s coordinates drops every highlight. | SearchParametersTest |
 | [143](143-load-discards-recovered-writes.md) | fixed | loss | Caused by the fix of 22: loading an export undoes writes that the restored home confirmed. | `operator_load_discards_recovered_writes` `operator_load_races_with_writer` |
 | [144](144-load-misses-lost-cutover.md) | fixed | wrong | A cutover or rollback after the backup is lost, and `load` exits with 0. | `operator_load_misses_lost_cutover` |
 | [145](145-load-in-mixed-cluster.md) | fixed | promise | Caused by the fixes of 26 and 28: a 0.2.0 leader ignores `if_max_seq_no`, and `load` refuses a mixed cluster. | none |
 | [146](146-revoked-key-waiting-read.md) | fixed | leak | A revoked key reads later writes through a read that waits for `min_watermark`. | `security_revoked_key_waiting_read` |
 | [147](147-migration-drops-versions.md) | fixed | loss | The migration guide's copy drops external versions. | `clients_migration_drops_versions` |
 | [148](148-preview-returns-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `?generation=`. | `security_preview_returns_excluded_fields` |
-| [149](149-load-merges-ids.md) | fixed | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and reads one column of lists as a table. | `clients_load_merges_ids_and_misreads_delimiter`; DocumentReaderTest |
+| [149](149-load-merges-ids.md) | fixed | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and reads one column of lists as a table. | DocumentReaderTest |
 | [150](150-delete-by-query-loses-snapshot.md) | fixed | promise | Caused by the fix of 8: under bulk writes, overlapping `_delete_by_query` requests stop halfway. | `search_delete_by_query_loses_snapshot` |
 | [151](151-expired-witness-stops-reads.md) | open | stall | The cost of the fix of 6: two of three relays that return after 30 s answer nothing. Remaining, and shown impossible (move to the limits): while their region is cut off. | `readpoint_expired_witness_stops_reads`; fixed part: `readpoint_expired_witness_stops_reads --connected` |
 | [152](152-passed-shard-stalls-other-indexes.md) | fixed | stall | Caused by the fix of 73: after a short cut, a shard that backfills stops every other index. | `readpoint_passed_shard_stalls_other_indexes` |
@@ -247,7 +247,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [208](208-region-follows-rolled-back-home.md) | fixed | wrong | A lagging and an emptied relay follow a rolled-back home while the third is down. | `readpoint_region_follows_restored_history --rollback` |
 | [209](209-old-node-joins-late.md) | fixed | wrong | An empty node of 0.2.0 indexes a generation of version 3 by version 2. | none |
 | [210](210-second-restore-takes-lost-topology.md) | fixed | stall | The second restore of a backup takes the lost topology, and elects no leader. | `operator_second_restore_takes_lost_topology` `operator_gateway_added_after_backup` |
-| [211](211-load-reads-hour-range-as-offset.md) | fixed | wrong | `load` reads the time slot `09:00 -11` as an instant. | `clients_load_reads_hour_range_as_offset` |
+| [211](211-load-reads-hour-range-as-offset.md) | fixed | wrong | `load` reads the time slot `09:00 -11` as an instant. | DocumentReaderTest |
 | [212](212-rollback-exposes-hidden-fields.md) | fixed | leak | The rollback of a rebuild that added `_source.excludes` exposes the fields unconfirmed. | `security_rollback_exposes_hidden_fields` `security_rollback_exposes_hidden_fields --region` |
 | [213](213-revoked-key-running-bulk.md) | fixed | leak | A bulk saves 56,000 documents after its key's revocation. | `security_revoked_key_running_bulk` |
 | [214](214-top-hits-fractional-missing.md) | fixed | wrong | With a fractional `missing` on an integer field, `top_hits` has other documents than its bucket. | `search_top_hits_fractional_missing` |
@@ -295,7 +295,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [257](257-evicted-receipt-fails-write.md) | fixed | promise | A write fails at a change of leader if later receipts have displaced its own. | `logfaults_restarted_leader_lacks_receipt --evicted` `logfaults_restarted_leader_lacks_receipt --evicted --restarted` |
 | [258](258-green-gateway-refuses-writes.md) | fixed | promise | Just after a cut, a green gateway refuses writes. | `region_write_refused_after_heal` † |
 | [259](259-delete-by-query-precedes-cutover-record.md) | fixed | loss | A gap in the fix of 230: right after `PUT _mapping` or a rollback, `_delete_by_query` takes the field for absent. | `rebuild_delete_by_query_precedes_cutover_record` † |
-| [260](260-delete-by-query-ignores-widened-type.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` misses the values that a wider type adds. | `rebuild_delete_by_query_ignores_widened_type` |
+| [260](260-delete-by-query-ignores-widened-type.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` misses the values that a wider type adds. | AddedFieldTest |
 | [261](261-aborted-rebuild-loses-strict-rollback.md) | fixed | promise | A gap in the fix of 232: an aborted rebuild loses the rollback of a canary that adds a field under `dynamic: strict`. | InterruptedRebuildTest |
 | [262](262-load-misreads-dates.md) | fixed | wrong | `load` swaps day and month despite `--date-format`, and takes compact dates for epoch milliseconds. | DocumentReaderTest |
 | [263](263-load-ignores-added-field.md) | fixed | wrong | Through a region that has not switched, `load` leaves a new numeric field unconverted. | `clients_load_ignores_added_field` |

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads in a region that serves generation 1, while generation 2 adds fields. */
@@ -123,10 +124,17 @@ class AddedFieldTest {
         assertStatus("_delete_by_query", negateQuery("{'exists': {'field': 'offer.status'}}"), 412);
     }
 
-    @Test
-    void refusesADeletionThatMissesTheValuesOfAWiderType() throws IOException {
-        index = new SmallIndex("", "'code': {'type': 'integer', 'ignore_malformed': true}", "{'code': 5000000000}");
-        index.fixture.beginRebuild("{'mappings': {'properties': {'code': {'type': 'long'}}}}", 2, true);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'type': 'integer', 'ignore_malformed': true | long | 5000000000
+            'type': 'long', 'ignore_malformed': true | keyword | 'A-17'
+            'type': 'keyword', 'ignore_above': 8 | text | 'reserved for a buyer'
+            """)
+    void refusesADeletionThatMissesTheValuesOfAWiderType(String servedMapping, String widerType, String value)
+            throws IOException {
+        index = new SmallIndex("", "'code': {" + servedMapping + "}", "{'code': " + value + "}");
+        index.fixture.beginRebuild(
+                "{'mappings': {'properties': {'code': {'type': '%s'}}}}".formatted(widerType), 2, true);
         server = new SearchServer(index.fixture, directory);
 
         assertStatus("_delete_by_query", negateQuery("{'exists': {'field': 'code'}}"), 412);

@@ -32,13 +32,13 @@ class DeletedDocumentsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"must, wool", "must_not, hat"})
-    void subtractsTheLastDocumentOfACrossFieldsTermFromCachedAggregations(String occurrence, String word)
-            throws IOException {
+    @CsvSource({"must, wool, 0", "must, wool, 1", "must_not, hat, 1"})
+    void subtractsTheLastDocumentOfACrossFieldsTermFromCachedAggregations(
+            String occurrence, String word, int tieBreaker) throws IOException {
         String body = """
                 {'query': {'bool': {'filter': {'exists': {'field': 'category'}}, '%s':
-                   {'multi_match': {'query': '%s', 'type': 'cross_fields', 'fields': ['title', 'brand'], 'tie_breaker': 1}}}},
-                 'aggs': {'categories': {'terms': {'field': 'category'}}}}""".formatted(occurrence, word);
+                   {'multi_match': {'query': '%s', 'type': 'cross_fields', 'fields': ['title', 'brand'], 'tie_breaker': %d}}}},
+                 'aggs': {'categories': {'terms': {'field': 'category'}}}}""".formatted(occurrence, word, tieBreaker);
         try (SmallIndex index = createIndex(
                 "{'title': 'hat', 'brand': 'wool', 'category': 'clothes'}",
                 Collections.nCopies(3000, "{'title': 'wool coat', 'category': 'clothes'}"))) {
@@ -68,6 +68,7 @@ class DeletedDocumentsTest {
             String query = "{'function_score': {'field_value_factor': {'field': 'likes'}, 'min_score': 1}}";
             for (String template : List.of(
                     "{'query': %s}",
+                    "{'query': {'function_score': {'field_value_factor': {'field': 'likes'}}}, 'min_score': 1}",
                     "{'query': {'bool': {'must_not': {'bool': {'must_not': %s}}}}}",
                     "{'query': %s, 'post_filter': {'match_all': {}}, 'aggs': {'likes': {'sum': {'field': 'likes'}}}}")) {
                 assertThat(index.executeSearch(template.formatted(query))

@@ -95,12 +95,17 @@ class SearchParametersTest {
         }
     }
 
-    @Test
-    void highlightsADocumentWhosePointTheMappingPartlyExcludes() throws IOException {
-        try (SmallIndex listings =
-                new SmallIndex("""
-                {'mappings': {'_source': {'excludes': ['location.*']},
-                  'properties': {'location': {'type': 'geo_point'}, 'title': {'type': 'text'}}}}""", List.of("{'location': {'lat': 1, 'lon': 2}, 'title': 'wool'}"))) {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ['location.*'] | {'lat': 1, 'lon': 2}
+            ['location.lat', 'location.lon'] | {'lat': 1, 'lon': 2}
+            ['*.type'] | {'type': 'Point', 'coordinates': [1, 2]}
+            """)
+    void highlightsADocumentWhosePointTheMappingPartlyExcludes(String excludes, String location) throws IOException {
+        try (SmallIndex listings = new SmallIndex(
+                """
+                {'mappings': {'_source': {'excludes': %s},
+                  'properties': {'location': {'type': 'geo_point'}, 'title': {'type': 'text'}}}}""".formatted(excludes), List.of("{'location': %s, 'title': 'wool'}".formatted(location)))) {
             assertThat(listings.executeSearch(
                                     "{'query': {'match': {'title': 'wool'}}, 'highlight': {'fields': {'title': {}}}}")
                             .at("/hits/hits/0/highlight/title"))

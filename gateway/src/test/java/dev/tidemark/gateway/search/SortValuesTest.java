@@ -3,7 +3,9 @@ package dev.tidemark.gateway.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.gateway.read.FreshnessDemand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,8 +93,31 @@ class SortValuesTest {
                         .hasSize(values.length)
                         .isEqualTo(fixture.executeSearch("{'size': 200, " + sort + "}")
                                 .findValuesAsString("_id"));
+                assertThat(listIdsByScroll(fixture, "{'sort': {'n': '%s'}}".formatted(order), values.length))
+                        .containsExactlyInAnyOrderElementsOf(ids);
             }
         }
+    }
+
+    /** Ends at the first empty page, or once there are more than {@code maxHitCount} hits. */
+    private static List<String> listIdsByScroll(SearchFixture fixture, String body, int maxHitCount) {
+        byte[] request = Json.MAPPER.writeValueAsBytes(SearchFixture.parseJson(body));
+        JsonNode page = Json.MAPPER.readTree(fixture.operations
+                .search("items", Map.of("scroll", "10m"), request, FreshnessDemand.NONE, _ -> {})
+                .join()
+                .body());
+        List<String> ids = new ArrayList<>();
+        while (!page.at("/hits/hits").isEmpty() && ids.size() <= maxHitCount) {
+            ids.addAll(page.findValuesAsString("_id"));
+            page = Json.MAPPER.readTree(fixture.operations
+                    .continueScroll(
+                            Json.MAPPER.createObjectNode().set("scroll_id", page.get("_scroll_id")),
+                            FreshnessDemand.NONE,
+                            _ -> {})
+                    .join()
+                    .body());
+        }
+        return ids;
     }
 
     @Test

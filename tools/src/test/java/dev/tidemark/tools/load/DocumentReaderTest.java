@@ -261,14 +261,17 @@ class DocumentReaderTest {
 
     @Test
     void keepsIdsThatLookLikeOneNumberDistinct() throws IOException {
-        readAll("id,a\n12E3,x\n12000,x\n+5,x\n");
-        assertThat(ids).containsExactly("12E3", "12000", "+5");
+        readAll("id,a\n12E3,x\n12000,x\n+5,x\n0E1,x\n00E2,x\n");
+        assertThat(ids).containsExactly("12E3", "12000", "+5", "0E1", "00E2");
     }
 
     @Test
     void takesNoListInACellForColumns() throws IOException {
         assertThatThrownBy(() -> readAll("title\nred|blue\ngreen|big\n")).hasMessageContaining("pass --delimiter");
         assertThat(readAll("id,tags\n1,a|b|c\n2,d|e|f\n")).startsWith("{\"id\":1,\"tags\":\"a|b|c\"}");
+        assertThat(readAll("id\ttitle\n1\tLamp, brass, old\n2\tChair, oak, new\n"))
+                .containsExactly(
+                        "{\"id\":1,\"title\":\"Lamp, brass, old\"}", "{\"id\":2,\"title\":\"Chair, oak, new\"}");
     }
 
     @ParameterizedTest
@@ -487,6 +490,7 @@ class DocumentReaderTest {
     @ValueSource(strings = {"14:00 -16:00", "09:00 -11:00", "09:00 -11", "9:00 AM -05", "14:00:00-16:00"})
     void stopsAtATimeSlot(String slot) {
         assertThatThrownBy(() -> readAll("a,pickup\nx,31.01.2024 " + slot)).hasMessageContaining("time range");
+        assertThatThrownBy(() -> readAll("a,pickup\nx,2024-01-31 " + slot)).hasMessageContaining("time range");
     }
 
     @Test
