@@ -12,7 +12,7 @@ watermark. The request's own deletes freed expansion slots and changed the stati
 and of one hour, because its request bounds it. If it is lost, the request stops with 409 and states how many documents it
 has deleted. A client would take a 404 for "nothing to delete".
 
-**Tests:** `DeleteByQueryTest`; the scripts `search_delete_by_query_deletes_non_matches` and `recheck_known_s4_now_advances`.
+**Tests:** `DeleteByQueryTest`; the scripts `search_delete_by_query_deletes_non_matches` and `search_delete_by_query_advances_now`.
 
 **Cost:** One more round trip to the replicas per page; not measured. `PointInTimeRequest` has a new component, which a node
 of 0.2.0 ignores: there the point counts as a client's.

@@ -22,15 +22,15 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [5](005-safe-to-stop-too-early.md) | fixed | wrong | A node is `safe_to_stop` while it serves the only copy. | `partition_drain_safe_to_stop_too_early` |
 | [6](006-watermark-falls-after-a-move.md) | fixed | wrong | A relay returns to an earlier machine: the watermark falls, and a deleted document is back. In the model, three disk losses also reused an incarnation number. | `readpoint_watermark_decreases_after_relay_move` |
 | [7](007-refresh-without-searchable-shard.md) | fixed | wrong | `refresh` and index creation report success while a shard cannot be searched. | `history_refresh_succeeds_without_searchable_shard` |
-| [8](008-delete-by-query-deletes-non-matches.md) | fixed | loss | `_delete_by_query` matches 10,000 documents and deletes all 40,000, with no fault. `now` also advances between its pages. | `search_delete_by_query_deletes_non_matches`; DeleteByQueryTest |
-| [9](009-paging-omits-missing-values.md) | fixed | wrong | A scroll or `search_after` by a date or long returns 150 of 1,000 documents once they are flushed. | SortValuesTest |
-| [10](010-aggregation-cache-counts-deleted.md) | fixed | wrong | The aggregation cache keeps counting a deleted document. | DeletedDocumentsTest |
-| [11](011-min-score-fails-on-deleted.md) | fixed | wrong | Under `min_score`, a deleted document makes the search fail with 400. | DeletedDocumentsTest |
+| [8](008-delete-by-query-deletes-non-matches.md) | fixed | loss | `_delete_by_query` matches 10,000 documents and deletes all 40,000, with no fault. `now` also advances between its pages. | `search_delete_by_query_deletes_non_matches` `search_delete_by_query_advances_now` |
+| [9](009-paging-omits-missing-values.md) | fixed | wrong | A scroll or `search_after` by a date or long returns 150 of 1,000 documents once they are flushed. | `search_paging_omits_missing_values` |
+| [10](010-aggregation-cache-counts-deleted.md) | fixed | wrong | The aggregation cache keeps counting a deleted document. | `search_aggregation_cache_counts_deleted` |
+| [11](011-min-score-fails-on-deleted.md) | fixed | wrong | Under `min_score`, a deleted document makes the search fail with 400. | `search_min_score_fails_on_deleted` |
 | [12](012-replicas-score-differently.md) | fixed | wrong | Replicas score differently at one watermark, so a page repeats a hit. | `search_scores_change_at_one_watermark` |
 | [13](013-date-range-numeric-bounds.md) | fixed | wrong | `date_range` misreads numeric bounds. Five smaller differences from OpenSearch. | AggregationParametersTest, ScrollTest, ReplicaScoresTest |
 | [14](014-scroll-ignores-freshness.md) | fixed | wrong | A scroll ignores the freshness headers. | `region_scroll_ignores_freshness_headers` |
 | [15](015-float-paging-rounds-twice.md) | fixed | wrong | Paging by a float omits hits or loops at one value, which is rounded twice. | SortValuesTest |
-| [16](016-unconfirmed-field-changes.md) | fixed | wrong | Four mapping changes, and a new date field under a template, empty a field unconfirmed, so `must_not` returns banned listings. | `rebuild_unconfirmed_field_changes`; MappingChangesTest |
+| [16](016-unconfirmed-field-changes.md) | fixed | wrong | Four mapping changes, and a new date field under a template, empty a field unconfirmed, so `must_not` returns banned listings. | `rebuild_unconfirmed_field_changes` `rebuild_date_field_loses_template_copy` |
 | [17](017-saved-document-unindexed.md) | fixed | wrong | After the upgrade, a saved document is unindexed on one replica only. Hits differ at one watermark, while health is green and `verify` clean. | `upgrade_saved_document_unindexed` `upgrade_earlier_commit_differs` `upgrade_earlier_commit_differs --oversized` |
 | [18](018-put-mapping-deletes-excludes.md) | fixed | leak | `PUT _mapping` deletes `_source.excludes`. The script's second line is bug 103. | `rebuild_put_mapping` |
 | [19](019-read-key-sees-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `ignore_mapping`. | ReadRoutesTest |
@@ -74,7 +74,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [52](052-highlights-and-distance-sorts.md) | fixed | stall | Highlights and distance sorts run over 20 s under `timeout: 1s`. | `stress_search_ignores_timeout` |
 | [53](053-permit-wait.md) | fixed | stall | The wait for a fetch permit ignores the timeout. | `stress_permit_wait_ignores_timeout` |
 | [54](054-slow-top-hits-fails-under-writes.md) | fixed | promise | A slow `top_hits` or `inner_hits` search gets 503 under any writes. | `search_slow_top_hits_fails_under_writes` |
-| [55](055-collapse-exceeds-limits.md) | fixed | promise | `collapse` refuses a page of 24 small hits with 413. | TopHitsTest |
+| [55](055-collapse-exceeds-limits.md) | fixed | promise | `collapse` refuses a page of 24 small hits with 413. | `search_collapse_exceeds_limits` |
 | [56](056-scroll-closed-by-writes.md) | fixed | promise | The only scroll of a cluster is closed under 2,000 writes/s, and so are many points that open in a row. | `clients_scroll_closed_by_writes` `search_concurrent_scrolls_under_writes` `search_many_points_closed_under_writes` † |
 
 ## Home stops or fails writes after an ordinary fault
@@ -143,7 +143,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [104](104-high-level-client-refused.md) | fixed | promise | The high-level client's upsert, `deleteByQuery`, `putMapping` and `createPit` get 400. | `clients_high_level_client_refused` |
 | [105](105-load-stops-early.md) | fixed | promise | `load` ends at one skipped id, and at once if its gateway is restarting. | `clients_load_stops_early` |
 | [106](106-small-api-differences.md) | fixed | promise | Eight small ones; in one, a pipelined get overtakes its `_refresh` †. | `clients_small_api_differences` |
-| [107](107-null-sort-settings.md) | fixed | promise | A rebuild refuses null sort settings. | LayoutsTest |
+| [107](107-null-sort-settings.md) | fixed | promise | A rebuild refuses null sort settings. | `history_rebuild_refuses_null_sort` |
 
 ## Found during the fixes
 
@@ -154,7 +154,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [114](114-highlight-returns-excluded-fields.md) | fixed | leak | `highlight` returns the text of excluded fields. | `security_highlight_returns_excluded_fields` |
 | [115](115-geohash-box-omits-matches.md) | fixed | loss | A `geo_bounding_box` with geohash corners omits matches, so `_delete_by_query` under `must_not` deletes them. | SearchParametersTest |
 | [116](116-range-bucket-rounds-long-bounds.md) | fixed | wrong | `range` buckets round long bounds above 2^53. | `search_range_bucket_rounds_long_bounds` |
-| [117](117-parameter-differences.md) | fixed | wrong | Seven unlisted differences from OpenSearch. | `search_parameter_differences`; IndexingVersionTest |
+| [117](117-parameter-differences.md) | fixed | wrong | Seven unlisted differences from OpenSearch. | `search_mapping_format_prefix` `search_parameter_differences` |
 | [118](118-preview-with-unindexed-document.md) | fixed | wrong | A preview answers from a generation that stored a document unindexed. | `core_preview_answers_with_unindexed_document` |
 | [119](119-delete-by-query-hides-conflicts.md) | fixed | wrong | `_delete_by_query` skips a changed match, and reports no conflict. | DeleteByQueryTest |
 | [120](120-dead-joining-node-blocks-membership.md) | fixed | stall | A log node that dies while it joins blocks every later membership change. | `operator_dead_joining_log_node_blocks_membership` |
@@ -197,7 +197,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [157](157-directory-sync-ignored.md) | fixed | promise | A replica takes its commits for durable although the sync of their directory failed. | `region_failed_directory_sync_ignored` |
 | [158](158-large-definition-not-rebuilt.md) | fixed | promise | A definition over 2 MB can be created, but not rebuilt. | `rebuild_large_definition_refused` |
 | [159](159-preview-refused-after-correction.md) | fixed | promise | Caused by the fix of 118: a ready region refuses previews for a document that has been corrected. | `rebuild_preview_refused_after_correction` |
-| [161](161-exists-ignores-unmapped-fields.md) | fixed | loss | With `dynamic` omitted, `exists` and field patterns skip unmapped fields, so `_delete_by_query` deletes documents that do not match. | UnmappedFieldCheckTest |
+| [161](161-exists-ignores-unmapped-fields.md) | fixed | loss | With `dynamic` omitted, `exists` and field patterns skip unmapped fields, so `_delete_by_query` deletes documents that do not match. | `search_exists_ignores_unmapped_fields` |
 | [162](162-synonym-rules-differ.md) | fixed | wrong | Synonym rules pass through earlier synonym filters and `preserve_original`. | `search_synonym_rules_differ` |
 | [163](163-busy-workers-delay-revocation.md) | fixed | leak | Heavy reads delay the revocation of a key by over 20 s. | `security_busy_workers_delay_revocation` |
 | [164](164-load-alters-codes-and-ids.md) | fixed | wrong | `load` changes codes and time slots, and takes wrong ids. | DocumentReaderTest |
@@ -234,7 +234,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [195](195-small-requests-block-nodes.md) | fixed | crash | Alias actions of 300 kB end a node. Long wildcard patterns block its workers. | `stress_small_request_blocks_node` |
 | [196](196-dead-relay-blocks-restored-region.md) | fixed | stall | Caused by the fix of 26: one dead relay keeps a region from following a restore that lost nothing. | `readpoint_dead_relay_blocks_restored_region` |
 | [197](197-recovering-region-limits-writers.md) | fixed | promise | A region that returns during a pause of the writers makes them get 429. | `flow_recovering_region_limits_writers` |
-| [198](198-pattern-error-quotes-hidden-keys.md) | fixed | leak | Caused by the fix of 161: the 400 for a field pattern reveals the keys of a hidden object. | UnmappedFieldCheckTest |
+| [198](198-pattern-error-quotes-hidden-keys.md) | fixed | leak | Caused by the fix of 161: the 400 for a field pattern reveals the keys of a hidden object. | `security_pattern_error_quotes_hidden_keys` |
 | [199](199-half-hour-bucket.md) | fixed | wrong | `calendar_interval: hour` has an extra bucket in `Australia/Lord_Howe`. | none |
 | [200](200-delete-by-query-reserves-no-memory.md) | fixed | promise | The pages of `_delete_by_query` reserve no gateway memory. | none |
 | [201](201-emptied-log-node-never-rejoins.md) | fixed | stall | An emptied log node never rejoins if the leader's appender for it fails once. | `logfaults_failed_appender_strands_member` |
@@ -267,7 +267,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [228](228-filter-path-and-explain-outlast-timeout.md) | fixed | stall | `filter_path` and `_explain` outlast their timeout and their client, and bulks fail meanwhile. | `stress_requests_outlast_timeout` `stress_filter_path_outlasts_timeout` |
 | [229](229-search-parsing-exhausts-heap.md) | fixed | crash | Parsing one search exhausts a gateway's heap. | `stress_search_parsing_exhausts_heap` |
 | [230](230-delete-by-query-ignores-new-field.md) | fixed | loss | Caused by the fix of 103: in a region that has not switched, `_delete_by_query` takes an acknowledged new field for absent. | `rebuild_delete_by_query_ignores_new_field` `rebuild_hidden_field_ends_added_field_check` |
-| [231](231-unindexed-field-taken-for-absent.md) | fixed | loss | `ignore_unmapped`, and `exists` on a stored or nested field, take an unindexed field for absent. | `search_rare_names_and_parameters_differ stored_field include_in_root`; DynamicMappingTest |
+| [231](231-unindexed-field-taken-for-absent.md) | fixed | loss | `ignore_unmapped`, and `exists` on a stored or nested field, take an unindexed field for absent. | `search_geo_query_ignores_unmapped_field` `search_rare_names_and_parameters_differ stored_field include_in_root` |
 | [232](232-later-rebuild-loses-rollback.md) | fixed | promise | A rebuild that starts during a cut loses a canary's rollback. | `rebuild_later_rebuild_loses_rollback` `rebuild_later_rebuild_loses_rollback --failed` `rebuild_later_rebuild_loses_rollback --automatic` |
 | [233](233-no-relay-shown-as-taking-over.md) | fixed | promise | With two dead relays and a lagging survivor, `cluster nodes` names no relay as taking over. | `operator_dead_relays_with_lagging_survivor` |
 | [234](234-restarted-leader-lacks-receipt.md) | fixed | promise | A write fails at a change of leader if the next leader has restarted since it was sent. | `logfaults_restarted_leader_lacks_receipt` `logfaults_restarted_leader_lacks_receipt --wipe` |
@@ -296,10 +296,10 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [258](258-green-gateway-refuses-writes.md) | fixed | promise | Just after a cut, a green gateway refuses writes. | `region_write_refused_after_heal` † |
 | [259](259-delete-by-query-precedes-cutover-record.md) | fixed | loss | A gap in the fix of 230: right after `PUT _mapping` or a rollback, `_delete_by_query` takes the field for absent. | `rebuild_delete_by_query_precedes_cutover_record` † |
 | [260](260-delete-by-query-ignores-widened-type.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` misses the values that a wider type adds. | AddedFieldTest |
-| [261](261-aborted-rebuild-loses-strict-rollback.md) | fixed | promise | A gap in the fix of 232: an aborted rebuild loses the rollback of a canary that adds a field under `dynamic: strict`. | InterruptedRebuildTest |
+| [261](261-aborted-rebuild-loses-strict-rollback.md) | fixed | promise | A gap in the fix of 232: an aborted rebuild loses the rollback of a canary that adds a field under `dynamic: strict`. | `rebuild_aborted_rebuild_loses_strict_rollback` |
 | [262](262-load-misreads-dates.md) | fixed | wrong | `load` swaps day and month despite `--date-format`, and takes compact dates for epoch milliseconds. | DocumentReaderTest |
 | [263](263-load-ignores-added-field.md) | fixed | wrong | Through a region that has not switched, `load` leaves a new numeric field unconverted. | `clients_load_ignores_added_field` |
-| [264](264-put-mapping-hides-failure.md) | fixed | promise | `PUT _mapping` returns 200 after its timeout although its rebuild has failed. | GatewayRoleTest |
+| [264](264-put-mapping-hides-failure.md) | fixed | promise | `PUT _mapping` returns 200 after its timeout although its rebuild has failed. | `rebuild_put_mapping_hides_failure` |
 | [265](265-late-delete-behind-proxy.md) | fixed | loss | A `DELETE /index` on an open connection to a paused gateway deletes the recreated index. | `rebuild_late_delete_behind_proxy` |
 | [266](266-repeated-hour-and-filter-path.md) | fixed | wrong | A repeated local time in `Europe/London`, and an excluding `filter_path`, differ from OpenSearch. | `search_repeated_hour_and_filter_path_differ` |
 | [267](267-coalesced-expensive-update.md) | fixed | promise | Single writes wait for another client's small update of an expensive document. | `stress_request_delays_single_writes update` † |

@@ -8,7 +8,7 @@ trigger, and the docstring names further variants.
 rig/scripts/repro/run_all.py --quick       # those in quick.txt, as bin/test does; they need no root
 rig/scripts/repro/run_all.py 8 21-25       # by bug number
 rig/scripts/repro/run_all.py               # all: about 150 minutes, divided by the jobs (one per five cores)
-KEEP_CLUSTER=1 python3 -B rig/scripts/repro/search_parameter_differences.py   # keeps the nodes' logs
+KEEP_CLUSTER=1 python3 -B rig/scripts/repro/search_paging_omits_missing_values.py   # keeps the nodes' logs
 ```
 
 | verdict | meaning | fails the run |
