@@ -748,7 +748,7 @@ The test therefore does not show a quick refusal, nor the manual's wait of about
 
 ## The three weaker tests, and the simulation's writes and log group
 
-An independent model tester, who wrote none of the product, read these against `00d47870`, and the changes of existing tests from `fd6f0e5a` to `3c121561`. It made the changes in the second table, which have had no second reader.
+An independent model tester, who wrote none of the product, read these against `00d47870`, and the changes of existing tests from `fd6f0e5a` to `3c121561`. It made the changes in the second table, whose second reading is [below](#second-reading-of-the-changes-from-3c121561-to-243d9745).
 
 | file | verdict |
 | --- | --- |
@@ -773,7 +773,7 @@ Two further checks were tried on 150 seeds with log regions, and not kept: that 
 In 1000000069, a log node at the target was drained during the move, which then rightly waits for an operator. The other was not examined, so both gaps remain.
 
 ## The scheduler's minimum shares
-`CpuSchedulerTest` follows [the new rules](rebuild-under-load.md). No second reader has checked this.
+`CpuSchedulerTest` follows [the new rules](rebuild-under-load.md).
 
 - Background work beside delayed searches must now stay under 1/16 of a core, in place of a quarter. It is measured over 0.03 s of CPU time, in place of 0.1.
 - `largeMergeOfARebuildSleepsBesideItsLiveStreamAlthoughCoresAreIdle` demanded a cause of bug 821, and is replaced by its opposite. No test covers that such a merge still waits on a saturated node.
@@ -781,3 +781,29 @@ In 1000000069, a log node at the target was drained during the move, which then 
 ## Vector partitions
 
 `VectorSearchTest` keeps its data, seed and recall limits. It required over 20 graph searches; [there are no graphs any more](vector-search.md), so it requires over 20,000 scanned rows of partitions. It no longer sets `search.vector_cache_ratio`, whose default is now the same 0.25.
+
+## Second reading of the changes from `3c121561` to `243d9745`
+
+An independent model, which wrote none of them, read the diffs and the product code behind the loosened ones. It ran none of these tests.
+
+| test | verdict |
+| --- | --- |
+| `VectorSearchTest` | **Recall and scores are as strict; the new counter is weaker.** The graphs' removal forced a replacement. But a search scans at least 2,000 matches if there are as many, so 11 of the 40 searches pass 20,000 rows, where 21 graph searches were needed. 40,000 would correspond. A graph search also proved that vectors were skipped. No test bounds the scanned rows from above, so a scan of every partition would pass. |
+| `CpuSchedulerTest` | **Two limits are stricter, and one branch lost its test.** 1/16 of a core replaces a quarter, over about the same elapsed time. Bug 821 forced the reversed merge test, and a serving generation's merge has a new one. Untested: that a merge sleeps beside a rebuild while `saturated` holds, and that the scheduler restores the minimum share once `StarvationTimer` expires. Only the timer itself has a test. |
+| `HttpSecurityTest` | Loosened as bug 761 intends: `GET /_ready` needs no key with a query string or a trailing slash. `POST` and `/_ready/../_read` still get 401, as do two new near matches. `AccessControl` and `RequestTarget` both end the path at the first `?`, so no other route is reachable. A client without a key now reaches the parser of `filter_path`. |
+| `FlowControlTest` | Stricter. The overload's limits of latency and throughput are tighter. They and its limit of lag hold for 9 to 16 s in place of 3. The other flow is checked 9 s longer. The paced test's 50 ms apply a second earlier, and from the first bulk in the new case. Its 2 s and the overload's 3.5 s bound periods that had no limit. |
+| `RegionReadTest` | Stricter, by the second burst within 30 ms. The first burst's 80 ms remain weaker than the original, as recorded above. |
+| `ClusterSimulationTest` | Stricter. The seeds are the same, and all three ranges have the minimum of exact reads. |
+| `rest-spec-expected-failures.txt` | Stricter: five `get_mapping` tests must now pass. The lines were removed by reading, and `RestSpecIT` fails if one was removed wrongly. |
+| `shopware.json` | Stricter. The `nested` query had to get 400; its response must now equal OpenSearch's. |
+| `StoredClusterIT` | Stricter. No archive changed. `stored-cluster-4.zip` keeps all of its checks, and the new archive has them too, plus its products. |
+| `LogMembershipTest` | As strict, under the rule of bug 701. An original node is now fenced by any restore, so the comparison of 99 with 101 moved to a restored node. A fence's survival of a crash is checked only on the original node, as before. |
+| `ReplacementPolicyTest`, `LogGroup` | As strict, under the rule of bug 684. A lost node stays until the exchange commits, in place of until its successor has recovered. The expected members are unchanged, and three cases are new. |
+| `CandidateSelectorTest` | As strict. The selector takes a map in place of a function, so the old cases also know an intermediate catalog. Their assertions are unchanged. |
+| `GatewayRoleTest` | Stricter. The old probe keeps its statuses, now with a query string. |
+| `VectorRebuildIT` | Stricter. It keeps its assertions, and adds a catch-up and an emptied disk. It still has no replica. |
+| `ZonesIT`, `RankingComparison`, `ClientExamplesIT` | The same assertions and timeouts, in extracted methods. The new connector cases are excluded from the default run, so CI does not cover them. |
+| `DefinitionUpdateTest` | As strict. One expected list gained the fixture's new `offers`. |
+| `models/configurations.txt` | Flags are renamed, and 13 configurations are new. No expected result changed. |
+
+The other changed tests only gained cases or assertions, or follow a new name or signature.
