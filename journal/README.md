@@ -97,6 +97,8 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [text-queries](text-queries.md) | `cross_fields`, fuzzy terms and score functions |
 | [aggregations](aggregations.md) | Columnar collection, bounded responses and reused results |
 | [search-page](search-page.md) | Highlighting, distinct counts and composed searches |
+| [nested-fields](nested-fields.md) | Nested objects in one Lucene document, and similar items |
+| [icu-analysis](icu-analysis.md) | ICU analysis, paths and compounds |
 
 | rebuilds | topic |
 | --- | --- |
@@ -105,6 +107,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [rebuild-takeover](rebuild-takeover.md) | When a copy waits for its peer, and when it builds the shard itself |
 | [rebuild-safeguards](rebuild-safeguards.md) | Dropped fields, and pending manual cutovers |
 | [rebuild-rollback](rebuild-rollback.md) | Returning to the previous generation |
+| [rebuild-under-load](rebuild-under-load.md) | Parallel backfills, and when bulk work takes CPU from searches |
 
 | faults and operations | topic |
 | --- | --- |
@@ -120,6 +123,9 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [security](security.md) | TLS, API keys and `init` |
 | [monitoring](monitoring.md) | Metrics, logs and the status page |
 | [load-inference](load-inference.md) | What `load` infers from a file |
+| [lag-status](lag-status.md) | Shorter ticks, bulk jobs beside searches, and what is open |
+| [connectors](connectors.md) | Flink, Hibernate Search and a database feed |
+| [containers](containers.md) | The acknowledgement marker in a container, and readiness |
 
 | tests and reviews | topic |
 | --- | --- |
@@ -137,6 +143,9 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [ci](ci.md) | Running every test on one machine |
 | [small-machines](small-machines.md) | Five regions on two cores |
 | [aot-cache](aot-cache.md) | The JDK's ahead-of-time cache, which is not used |
+| [final-fix-test](final-fix-test.md) | An independent test of the last fixes, the caches and compressed sources |
+| [manual](manual.md) | What the manual keeps, and how it was checked |
+| [internals](internals/README.md) | Exact rules, thresholds and test methods |
 
 | measurements | topic |
 | --- | --- |
@@ -147,3 +156,5 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [first-cluster-runs](first-cluster-runs.md) | 2 million listings on separate machines |
 | [twenty-million](twenty-million.md) | 20 million listings on separate machines |
 | [regional-peak](regional-peak.md) | One region at its peak search rate |
+| [performance-0.3.0](performance-0.3.0.md) | The figures of earlier releases |
+| [sizing-0.3.0](sizing-0.3.0.md) | Sizing with their costs |

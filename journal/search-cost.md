@@ -70,13 +70,13 @@ The profile had charged that cache miss to `MemoryPostings`, which no merge of f
 
 ## Cost against data size
 
-[Sizing](../docs/sizing.md#cost-against-data-size) has the results. Each of 18 shards got 3,340,000 listings and 500,000 writes, with `-DdescriptionLength=60`, which took 29 GB in all. The harness opened 1, 6 and 18 of them, with 17, 102
+[Sizing](sizing-0.3.0.md#cost-against-data-size) has the results. Each of 18 shards got 3,340,000 listings and 500,000 writes, with `-DdescriptionLength=60`, which took 29 GB in all. The harness opened 1, 6 and 18 of them, with 17, 102
 and 309 segments. We had hoped that the shared threshold and count would make the cost grow much more slowly than the data. For the standard mix they do not: most of its work is per segment, and the segments are capped at 1 GB.
 The estimate for 400 million listings therefore stands.
 
 ## What is left
 
-- **The standard mix is still dearer than in `d27396d`**: by 7% in all and 19% on the index node, [at 1 million listings](../docs/performance.md#beside-version-010). So the gap had been larger than the harness's tenth, at least at that size.
+- **The standard mix is still dearer than in `d27396d`**: by 7% in all and 19% on the index node, [at 1 million listings](performance-0.3.0.md#beside-version-010). So the gap had been larger than the harness's tenth, at least at that size.
   Counting a scored term's live documents, which makes replicas agree, is about a tenth of a call in the harness. The rest has not been attributed, and larger shards have not been compared.
 - `highlight` rose from 1.4x to 2.4x of OpenSearch, but `prefix_categories` only from 0.9x to 1.2x. Of its 851 µs, about 500 are what the cheapest requests cost too.
 - The marketplace mix waits for memory: a column read per candidate, a live bit per posting of a scored term, and three columns per faceted match.
