@@ -39,6 +39,10 @@ class AttributeUpdateTest {
               'width':{'type':'long','copy_to':'size'},'size':{'type':'long'},
               'embedding':{'type':'knn_vector','dimension':2}}}}""";
 
+    /** Cluster version 0.3 has no vectors. */
+    private static final String PREVIOUS_DEFINITION =
+            DEFINITION.formatted("float").replace("'knn_vector','dimension':2", "'float'");
+
     private SimulatedHome home = new SimulatedHome(1, Map.of("limits.max_document_bytes", "1kb"));
     private long indexId;
 
@@ -91,7 +95,7 @@ class AttributeUpdateTest {
     @Test
     void sendsNoUpdateUnderThePreviousClusterVersion() {
         home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
-        createIndex();
+        indexId = home.createIndex(INDEX_NAME, PREVIOUS_DEFINITION).catalog().seqNo();
         home.write(createIndexWrite("a", "{'views':1}"), createUpdate("a", "{'script':'ctx._source.views++'}"));
 
         assertThat(describeLastRecord()).isEqualTo("put");
@@ -188,7 +192,7 @@ class AttributeUpdateTest {
     @Test
     void matchesTheResultsOfMergingWholeSources() {
         SimulatedHome reference = new SimulatedHome(1, Map.of("limits.max_document_bytes", "1kb"), ClusterVersion.V0_3);
-        reference.createIndex(INDEX_NAME, DEFINITION.formatted("float"));
+        reference.createIndex(INDEX_NAME, PREVIOUS_DEFINITION);
         Random random = new Random(1);
         for (int step = 0; step < 600; step++) {
             WriteOperation[] writes = Stream.generate(() -> createRandomWrite(random))

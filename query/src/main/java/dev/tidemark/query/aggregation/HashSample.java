@@ -31,7 +31,7 @@ public final class HashSample {
     /** Returns the sample in no order, except that a full one ends with its highest hash. */
     public long[] listHashes() {
         long[] values = hashes.toArray();
-        if (values.length >= sampleSize) {
+        if (sampleSize > 0 && values.length >= sampleSize) {
             new HashSelector(values).select(0, values.length, sampleSize - 1);
         }
         return Arrays.copyOf(values, Math.min(values.length, sampleSize));
