@@ -788,7 +788,7 @@ An independent model, which wrote none of them, read the diffs and the product c
 
 | test | verdict |
 | --- | --- |
-| `VectorSearchTest` | **Recall and scores are as strict; the new counter is weaker.** The graphs' removal forced a replacement. But a search scans at least 2,000 matches if there are as many, so 11 of the 40 searches pass 20,000 rows, where 21 graph searches were needed. 40,000 would correspond. A graph search also proved that vectors were skipped. No test bounds the scanned rows from above, so a scan of every partition would pass. |
+| `VectorSearchTest` | **Recall and scores are as strict; the new counter is weaker.** The graphs' removal forced a replacement. But a search scans at least 2,000 matches if there are as many, so 11 of the 40 searches pass 20,000 rows, where 21 graph searches were needed. 40,000 would correspond, and the test now requires that. A graph search also proved that vectors were skipped. No test bounds the scanned rows from above, so a scan of every partition would pass. |
 | `CpuSchedulerTest` | **Two limits are stricter, and one branch lost its test.** 1/16 of a core replaces a quarter, over about the same elapsed time. Bug 821 forced the reversed merge test, and a serving generation's merge has a new one. Untested: that a merge sleeps beside a rebuild while `saturated` holds, and that the scheduler restores the minimum share once `StarvationTimer` expires. Only the timer itself has a test. |
 | `HttpSecurityTest` | Loosened as bug 761 intends: `GET /_ready` needs no key with a query string or a trailing slash. `POST` and `/_ready/../_read` still get 401, as do two new near matches. `AccessControl` and `RequestTarget` both end the path at the first `?`, so no other route is reachable. A client without a key now reaches the parser of `filter_path`. |
 | `FlowControlTest` | Stricter. The overload's limits of latency and throughput are tighter. They and its limit of lag hold for 9 to 16 s in place of 3. The other flow is checked 9 s longer. The paced test's 50 ms apply a second earlier, and from the first bulk in the new case. Its 2 s and the overload's 3.5 s bound periods that had no limit. |

@@ -149,7 +149,7 @@ class VectorSearchTest {
                             .get("tidemark.search.vectors.scanned.rows")
                             .functionCounter()
                             .count())
-                    .isGreaterThan(20 * 1000);
+                    .isGreaterThan(40_000);
             assertThat(fixture.verifiedShards).as("failed builds").isEmpty();
         }
     }
