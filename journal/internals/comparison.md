@@ -59,7 +59,7 @@ be saturated: at 10 million listings on 32 cores, give `--search-rate 1000` or l
 ## Your own requests
 
 `rig/scripts/compare_requests.py` compares any searches on two running servers of this machine, without TLS. Load the same
-`listings` index into each with `bench --load-only`. The example's [20 requests](../review-requests.jsonl) are in
+index into each, with ids from 0; `--index` names it. [compare.sh](../cars/compare.sh) starts and loads both. The example's [20 requests](../review-requests.jsonl) are in
 neither benchmark mix, and take about 4 minutes.
 
 ```sh
@@ -72,9 +72,10 @@ Each line is `{"name": ..., "body": ...}`. Placeholders in the body's strings ta
 | --- | --- |
 | `$WORD1`, `$WORD2`, `$WORD3` | Consecutive words of the title, none among the 100 most frequent |
 | `$PREFIX`, `$TYPO` | The first three letters of `$WORD2`; `$WORD1` with one letter replaced |
-| `$CATEGORY`, `$BRAND`, `$SELLER`, `$ID` | Those of the listing |
+| `$ID`, `$BRAND`, `$DEALER_ID`, `$FEATURES1` | The id; any field in capitals, with `_` for a dot; an element of an array |
 
 After a warm-up, the servers alternately get the same batch of each request on 8 `--connections`, for 3 `--rounds`. A batch
 takes the slower server about 1.2 `--seconds`. The table has each server's CPU time per search in µs, less its idle rate;
-the second's divided by the first's; and how many `hits.total` differ. The script exits with 1 if a request fails. It sends no
-writes, so OpenSearch's request cache answers a repeated search with `size: 0`, and Tidemark can [reuse any response](search.md#repeated-requests).
+the second's divided by the first's; and how many answers and scores differ. The script exits with 1 if a request fails.
+Totals, sort values and aggregations are compared before and after the rounds. `--write-rate` changes prices and indexes documents again meanwhile;
+without it, both servers can reuse responses.
