@@ -4,6 +4,7 @@ import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.Transliterator;
 import com.ibm.icu.text.UnicodeSet;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.mapping.AnalysisChain.Filter;
 import dev.tidemark.mapping.AnalysisComponents.Source;
@@ -27,6 +28,15 @@ final class IcuComponents {
 
     private static final int TOKENIZER_WEIGHT = 128;
     private static final int TRANSFORM_WEIGHT = 512;
+
+    /** The transform from Han to Latin tests its rules one by one. */
+    private static final int TRANSFORM_STEPS_PER_IDEOGRAPH = 4096;
+
+    /** Home counts no steps for a short document, so only this bounds its quadratic work. Home analyzes any text that could exceed it. */
+    private static final int MAX_TERM_MARK_RUN_LENGTH = 1024;
+
+    /** The weight of a token filter covers the reordering of a term of up to this length. */
+    private static final int MAX_UNCHECKED_TERM_LENGTH = 32;
 
     /** The work of the character filter can be quadratic, so a text of this many characters can exhaust its budget. */
     private static final int CHARACTER_FILTER_WEIGHT = (int) Math.sqrt(AnalysisBudget.MAX_STEP_COUNT);
@@ -78,9 +88,17 @@ final class IcuComponents {
         var _ = Transliterator.getInstance(id, direction);
         // The filter modifies its transliterator.
         return new Filter<TokenStream>(
-                        input -> new ICUTransformFilter(input, Transliterator.getInstance(id, direction)),
+                        input -> new ICUTransformFilter(
+                                new CheckedTokenFilter(input, IcuComponents::chargeIdeographs),
+                                Transliterator.getInstance(id, direction)),
                         Filter.UNPREDICTABLE)
                 .withWeight(TRANSFORM_WEIGHT);
+    }
+
+    private static void chargeIdeographs(CharSequence term) {
+        AnalysisBudget.getCurrent()
+                .chargeSteps(TRANSFORM_STEPS_PER_IDEOGRAPH
+                        * term.codePoints().filter(Character::isIdeographic).count());
     }
 
     private Normalizer2 readNormalizer(String nameKey) {
@@ -108,7 +126,13 @@ final class IcuComponents {
     }
 
     private static Filter<TokenStream> createNormalizingFilter(Normalizer2 normalizer) {
-        return new Filter<TokenStream>(input -> new ICUNormalizer2Filter(input, normalizer))
+        return new Filter<TokenStream>(input -> new ICUNormalizer2Filter(
+                        new CheckedTokenFilter(input, term -> {
+                            if (term.length() > MAX_UNCHECKED_TERM_LENGTH) {
+                                chargeReordering(term, normalizer, MAX_TERM_MARK_RUN_LENGTH);
+                            }
+                        }),
+                        normalizer))
                 .withTermGrowth(NORMALIZATION_GROWTH);
     }
 
@@ -116,22 +140,24 @@ final class IcuComponents {
         return new Filter<Reader>(
                         input -> new ICUNormalizer2CharFilter(
                                 new CheckedCharFilter(
-                                        input,
-                                        text -> AnalysisBudget.getCurrent()
-                                                .chargeSteps(countReorderingSteps(text, normalizer))),
+                                        input, text -> chargeReordering(text, normalizer, Integer.MAX_VALUE)),
                                 normalizer),
                         NORMALIZATION_GROWTH)
                 .withWeight(CHARACTER_FILTER_WEIGHT);
     }
 
     /** The normalizer sorts each run of combining marks by insertion. */
-    private static long countReorderingSteps(String text, Normalizer2 normalizer) {
+    private static void chargeReordering(CharSequence text, Normalizer2 normalizer, int maxRunLength) {
         long stepCount = 0;
         int runLength = 0;
-        for (int offset = 0; offset < text.length(); offset = text.offsetByCodePoints(offset, 1)) {
-            runLength = normalizer.hasBoundaryBefore(text.codePointAt(offset)) ? 1 : runLength + 1;
+        for (int offset = 0; offset < text.length(); offset = Character.offsetByCodePoints(text, offset, 1)) {
+            runLength = normalizer.hasBoundaryBefore(Character.codePointAt(text, offset)) ? 1 : runLength + 1;
+            if (runLength > maxRunLength) {
+                throw ApiException.illegalArgument(
+                        "a term has more than " + maxRunLength + " consecutive combining marks");
+            }
             stepCount += 2L * runLength;
         }
-        return stepCount;
+        AnalysisBudget.getCurrent().chargeSteps(stepCount);
     }
 }

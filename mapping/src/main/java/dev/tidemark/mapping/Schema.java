@@ -30,6 +30,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Schema {
     private static final int VALUES_PER_DEADLINE_CHECK = 1024;
 
+    /** Bounds the heap for the values of the documents in one query to some 40 MB. */
+    private static final int STEPS_PER_QUERY_VALUE = 64;
+
     public static final String STRICT_ERROR_TYPE = "strict_dynamic_mapping_exception";
 
     /** The longest name or pattern by which a search may refer to fields that are not in the mapping. */
@@ -259,6 +262,16 @@ public final class Schema {
     public List<IndexableField> listFilteredValues(
             String id, byte[] source, Set<String> fieldNames, Runnable deadlineCheck) {
         return listFieldValues(id, source, fieldNames, deadlineCheck, SourceParser.IGNORE_MALFORMED);
+    }
+
+    /** Like {@link #listFilteredValues}, for a document in a query. Throws status 400 once the current {@link AnalysisBudget} is exhausted. */
+    public List<IndexableField> listQueryValues(String id, byte[] source, Set<String> fieldNames) {
+        AnalysisBudget budget = AnalysisBudget.getCurrent();
+        return listFilteredValues(
+                id,
+                source,
+                fieldNames,
+                () -> budget.chargeSteps((long) VALUES_PER_DEADLINE_CHECK * STEPS_PER_QUERY_VALUE));
     }
 
     /** Returns the analyzer for an {@code IndexWriter}. It is shared, so the caller does not close it. */

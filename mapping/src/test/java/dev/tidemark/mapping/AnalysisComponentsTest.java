@@ -81,6 +81,8 @@ class AnalysisComponentsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             'tokenizer': 'keyword', 'filter': 'icu_normalizer' | ﷺ | 1100 | immense term
             'type': 'icu_analyzer' | \u0301\u0316 | 10000 | steps
+            'tokenizer': 'keyword', 'filter': 'icu_normalizer' | \u0301\u0316 | 1000 | combining marks
+            'tokenizer': 'standard', 'filter': 'icu_transform' | 衣 | 70000 | steps
             'tokenizer': 'path_hierarchy' | / | 20000 | steps
             'tokenizer': 'icu_tokenizer' | . | 5000000 | steps
             """)
@@ -88,6 +90,17 @@ class AnalysisComponentsTest {
         byte[] source = ("{\"t\": \"" + character.repeat(count) + "\"}").getBytes(UTF_8);
         assertThatThrownBy(() -> createSchema("'filter': {}", analyzer).validateSource("1", source, 10))
                 .hasMessageContaining(expectedReason);
+    }
+
+    @Test
+    void refusesALongRunOfCombiningMarksInANormalizer() {
+        Schema schema = IndexingVersionTest.createSchema(
+                "{'normalizer': {'n': {'filter': 'icu_normalizer'}}}",
+                "{'t': {'type': 'keyword', 'normalizer': 'n'}}",
+                Layout.CURRENT_INDEXING_VERSION);
+        schema.validateSource("1", ("{\"t\": \"" + "e\u0301\u0316".repeat(1000) + "\"}").getBytes(UTF_8), 10);
+        byte[] source = ("{\"t\": \"" + "\u0301\u0316".repeat(1000) + "\"}").getBytes(UTF_8);
+        assertThatThrownBy(() -> schema.validateSource("1", source, 10)).hasMessageContaining("combining marks");
     }
 
     private static Schema createSchema(String components, String analyzer) {

@@ -33,7 +33,7 @@ final class LikedDocuments {
     static CompletableFuture<JsonNode> insertSources(
             JsonNode body, String indexName, ReadTask task, ReadSession session) {
         JsonNode copy = body.deepCopy();
-        List<JsonNode> elements = copy.findValues(MoreLikeThisParser.QUERY_TYPE).stream()
+        List<JsonNode> elements = findQueries(copy)
                 .flatMap(query -> Stream.of(query.path("like"), query.path("unlike")))
                 .flatMap(list -> list.isArray() ? list.valueStream() : Stream.of(list))
                 .toList();
@@ -76,6 +76,12 @@ final class LikedDocuments {
                             return copy;
                         },
                         task.getWorkers());
+    }
+
+    /** {@link JsonNode#findValues} does not search within a match, which may be an aggregation of the same name. */
+    private static Stream<JsonNode> findQueries(JsonNode parent) {
+        return parent.findValues(MoreLikeThisParser.QUERY_TYPE).stream()
+                .flatMap(match -> match.has("like") ? Stream.of(match) : findQueries(match));
     }
 
     private static void checkIndex(JsonNode name, IndexMetadata searched, ReadSession session) {

@@ -72,6 +72,24 @@ class MoreLikeThisTest {
                 "{'query': " + createQuery("'like': {'doc': {'title': '" + words + "'}}") + "}", "candidate terms");
     }
 
+    @Test
+    void refusesADocumentWhoseParsingExhaustsTheSteps() {
+        String prices = "1,".repeat(2_000_000) + "1";
+        index.assertRefused(
+                "{'query': " + createQuery("'like': {'doc': {'title': 'coat', 'price': [" + prices + "]}}") + "}",
+                "steps");
+    }
+
+    @Test
+    void fetchesADocumentBelowAnAggregationWithTheNameOfTheQuery() {
+        String search = "{'aggs': {'more_like_this': {'filter': "
+                + createQuery("'fields': ['title'], 'like': {'_id': '1'}") + "}}}";
+        assertThat(index.executeSearch(search)
+                        .at("/aggregations/more_like_this/doc_count")
+                        .asInt())
+                .isEqualTo(2);
+    }
+
     private static String createQuery(String parameters) {
         return "{'more_like_this': {'min_term_freq': 1, 'min_doc_freq': 1, " + parameters + "}}";
     }

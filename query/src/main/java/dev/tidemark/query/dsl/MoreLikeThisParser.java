@@ -208,7 +208,7 @@ public final class MoreLikeThisParser {
                 .filter(field -> FieldQueries.hasStringTerms(field) && field.isIndexed())
                 .map(FieldMapping::getName)
                 .collect(Collectors.toSet());
-        for (IndexableField value : schema.listFilteredValues("doc", source, names, () -> {})) {
+        for (IndexableField value : schema.listQueryValues("doc", source, names)) {
             if (value.binaryValue() == null) {
                 analyzeText(value.name(), value.stringValue(), schema.getAnalyzer(), Integer.MAX_VALUE, consumer);
             } else {
