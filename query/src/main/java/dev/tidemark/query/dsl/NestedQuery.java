@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * is asked about, so the caller should apply {@link #getCandidates} first.
  */
 public final class NestedQuery extends Query {
-    /** Bytes of objects times clauses. */
-    private static final int WORK_PER_DEADLINE_CHECK = 1 << 20;
-
     private final NestedMapping nested;
     private final Query query;
     private final ScoreAggregate aggregate;
@@ -83,11 +80,7 @@ public final class NestedQuery extends Query {
 
             private DocumentScorer createScorer(LeafReaderContext leaf) throws IOException {
                 return new DocumentScorer(
-                        DocValues.getBinary(leaf.reader(), nested.getPath()),
-                        objectScorer,
-                        compiler.getClauseCount(),
-                        usedAggregate,
-                        shard);
+                        DocValues.getBinary(leaf.reader(), nested.getPath()), objectScorer, compiler, usedAggregate);
             }
 
             @Override
@@ -131,25 +124,21 @@ public final class NestedQuery extends Query {
     private static final class DocumentScorer extends Scorer {
         private final BinaryDocValues values;
         private final ObjectScorers.ObjectScorer objectScorer;
-        private final int clauseCount;
+        private final ObjectScorers compiler;
         private final ScoreAggregate aggregate;
-        private final ShardSearcher searcher;
         private final NestedObjects objects = new NestedObjects();
         private final TwoPhaseIterator matches;
-        private long uncheckedWork;
         private float score;
 
         DocumentScorer(
                 BinaryDocValues values,
                 ObjectScorers.ObjectScorer objectScorer,
-                int clauseCount,
-                ScoreAggregate aggregate,
-                ShardSearcher searcher) {
+                ObjectScorers compiler,
+                ScoreAggregate aggregate) {
             this.values = values;
             this.objectScorer = objectScorer;
-            this.clauseCount = clauseCount;
+            this.compiler = compiler;
             this.aggregate = aggregate;
-            this.searcher = searcher;
             matches = new TwoPhaseIterator(values) {
                 @Override
                 public boolean matches() throws IOException {
@@ -158,7 +147,7 @@ public final class NestedQuery extends Query {
 
                 @Override
                 public float matchCost() {
-                    return 100f * clauseCount;
+                    return 100f * compiler.getClauseCount();
                 }
             };
         }
@@ -169,11 +158,7 @@ public final class NestedQuery extends Query {
             int matchCount = 0;
             double total = 0;
             while (objects.advanceObject()) {
-                uncheckedWork += (objects.getObjectLength() + 1L) * clauseCount;
-                if (uncheckedWork > WORK_PER_DEADLINE_CHECK) {
-                    uncheckedWork = 0;
-                    searcher.checkDeadline();
-                }
+                compiler.addWork(compiler.getClauseCount());
                 float objectScore = objectScorer.scoreObject(objects);
                 if (objectScore == ObjectScorers.NO_MATCH) {
                     continue;

@@ -40,9 +40,12 @@ import org.jspecify.annotations.Nullable;
 final class ObjectScorers {
     static final float NO_MATCH = -1;
 
+    private static final int WORK_PER_DEADLINE_CHECK = 1 << 20;
+
     private final NestedMapping nested;
     private final ShardSearcher searcher;
     private int clauseCount;
+    private long uncheckedWork;
 
     interface ObjectScorer {
         /** Returns the score of the current object, or {@link #NO_MATCH}. */
@@ -60,6 +63,20 @@ final class ObjectScorers {
     /** Returns how often the compiled queries may read each byte of an object. */
     int getClauseCount() {
         return clauseCount;
+    }
+
+    /** Checks the deadline at intervals. A unit of {@code work} is a clause or a byte of an object. */
+    void addWork(int work) {
+        uncheckedWork += work;
+        if (uncheckedWork > WORK_PER_DEADLINE_CHECK) {
+            uncheckedWork = 0;
+            searcher.checkDeadline();
+        }
+    }
+
+    private boolean seekField(NestedObjects object, int ordinal) {
+        addWork(object.getObjectLength());
+        return object.seekField(ordinal);
     }
 
     /** {@link NestedCandidates} has accepted {@code query}. */
@@ -174,14 +191,14 @@ final class ObjectScorers {
         return new Clause(
                 name.equals(nested.getPath())
                         ? object -> object.getObjectLength() > 0 ? score : NO_MATCH
-                        : object -> object.seekField(ordinal) ? score : NO_MATCH,
+                        : object -> seekField(object, ordinal) ? score : NO_MATCH,
                 score);
     }
 
     private Clause compileNumberTest(String fieldName, LongPredicate test, float score) {
         int ordinal = nested.findOrdinal(fieldName);
         ObjectScorer scorer = object -> {
-            if (object.seekField(ordinal)) {
+            if (seekField(object, ordinal)) {
                 while (object.hasNextValue()) {
                     if (test.test(object.readNumber())) {
                         return score;
@@ -196,7 +213,7 @@ final class ObjectScorers {
     private Clause compileTermTest(String fieldName, Predicate<BytesRef> test, float score) {
         int ordinal = nested.findOrdinal(fieldName);
         ObjectScorer scorer = object -> {
-            if (object.seekField(ordinal)) {
+            if (seekField(object, ordinal)) {
                 object.readNorm();
                 while (object.hasNextValue()) {
                     if (test.test(object.readTerm())) {
@@ -244,7 +261,7 @@ final class ObjectScorers {
             return compileTermTest(fieldName, test, similarity.score(1, 1));
         }
         ObjectScorer scorer = object -> {
-            if (!object.seekField(ordinal)) {
+            if (!seekField(object, ordinal)) {
                 return NO_MATCH;
             }
             byte norm = object.readNorm();
@@ -272,7 +289,7 @@ final class ObjectScorers {
             byte norm = 0;
             // One pass for each term narrows the starts of the phrase, so the memory does not grow with its length.
             for (int i = 0; i < terms.length; i++) {
-                if (!object.seekField(ordinal)) {
+                if (!seekField(object, ordinal)) {
                     return NO_MATCH;
                 }
                 norm = object.readNorm();
