@@ -82,7 +82,7 @@ class AnalysisComponentsTest {
             'tokenizer': 'keyword', 'filter': 'icu_normalizer' | ﷺ | 1100 | immense term
             'type': 'icu_analyzer' | \u0301\u0316 | 10000 | steps
             'tokenizer': 'keyword', 'filter': 'icu_normalizer' | \u0301\u0316 | 1000 | combining marks
-            'tokenizer': 'standard', 'filter': 'icu_transform' | 衣 | 70000 | steps
+            'tokenizer': 'standard', 'filter': 'icu_transform' | 衣 | 40000 | steps
             'tokenizer': 'path_hierarchy' | / | 20000 | steps
             'tokenizer': 'icu_tokenizer' | . | 5000000 | steps
             """)
