@@ -1,7 +1,7 @@
 # Another mapping, and T22
 
 2027-01-09. **Decision:** the packed rows also hold [fields derived](../index/src/main/java/dev/tidemark/index/paths/DerivedFields.java) from arrays and from large dictionaries.
-**T22 is missed:** 6.3x on the mix instead of 12x, and 5.7x on 4 million cars instead of 6x. Some requests are still slower than in 0.3.0.
+**T22 is missed:** 6.3x on the mix instead of 12x, and 5.7x on 4 million cars instead of 6x. Outside the mix it is 7.1x, under lighter writes. Some requests are still slower than in 0.3.0.
 
 All figures are CPU µs per search. Those beside OpenSearch 3.5 are from a dedicated machine of 32 cores, without TLS, and count all roles but the log nodes.
 Those of single changes are from a variant of [ShardBenchmark](planner/ShardBenchmark.java) on the busy development machine. Temporary switches alternated the variants every 50 searches in one process.
@@ -64,7 +64,7 @@ Without a budget and with multiplied credits, the paths took 891 bytes per car, 
 
 ## `brand_sellers`
 
-**Its cost had two causes.** It grows with the matches, of which the largest brand has 5% of all listings. And the 2 million sellers overflowed three pools of a 2 GB heap: the numbering, its arrays by segment, and the hashes.
+**Its cost had two causes.** It grows with the matches, which for the largest brand are 5% of all listings. And the 2 million sellers overflowed three pools of a 2 GB heap: the numbering, its arrays by segment, and the hashes.
 Each match then decoded its term. On 6.7 million listings without text, it took 41 to 45 ms with 4 GB, and **223 to 330 ms with 2 GB**. The heap of the run that found the problem was not recorded.
 
 | with 2 GB | ms in three passes |
@@ -132,7 +132,27 @@ Both systems ran at once, which probably raises the CPU time of both.
 
 ## Outside the mix
 
-Not measured: beside two other loads, that of 5 million listings did not end within its 8 minutes.
+```sh
+journal/cars/compare.sh listings 5000000 /tmp/listings journal/review-requests.jsonl --seconds 0.6 --warm-up-rounds 3 --rounds 2 --connections 12 --write-rate 1000
+```
+
+One run, in which the host withheld 747 s beside 5,714 s of CPU time. **The geometric mean is 7.1x,** at 1,000 writes a second instead of the standard 7,500. `brand_sellers` had only 28 measured searches.
+
+| request | Tidemark | OpenSearch | ratio | request | Tidemark | OpenSearch | ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `price_trend` | 6,014 | 15,803 | 2.6 | `spelling` | 1,609 | 12,639 | 7.9 |
+| `prefix_categories` | 3,081 | 9,270 | 3.0 | `similar_listings` | 2,629 | 22,428 | 8.5 |
+| `category_top_hits` | 3,657 | 11,597 | 3.2 | `followed_feed` | 1,367 | 13,477 | 9.9 |
+| `collapse_seller` | 2,090 | 6,663 | 3.2 | `phrase_prefix` | 2,483 | 25,252 | 10.2 |
+| `highlight` | 1,796 | 7,745 | 4.3 | `phrase_boost` | 1,211 | 13,615 | 11.2 |
+| `autocomplete` | 1,101 | 5,036 | 4.6 | `fuzzy_text` | 6,781 | 83,302 | 12.3 |
+| `price_guide` | 957 | 5,259 | 5.5 | `shuffled_feed` | 796 | 10,191 | 12.8 |
+| `map_viewport` | 2,259 | 13,717 | 6.1 | `seller_page` | 302 | 3,942 | 13.1 |
+| `nearby_ranking` | 1,682 | 10,234 | 6.1 | `saved_search_count` | 533 | 8,231 | 15.4 |
+| `query_syntax` | 862 | 6,740 | 7.8 | `brand_sellers` | 13,260 | 234,469 | 17.7 |
+
+Of 40 checked answers each, 4 of `phrase_prefix` differed, whose completions can, and 21 of `brand_sellers`, whose `cardinality` both systems estimate. Only the first difference of each was read.
+**One of `price_trend` differed, and is [not explained](bugs/801-weekly-count-differs-from-opensearch.md).** Most scores differed, as they do for cars with two shards.
 
 ## What failed, and wrong guesses
 

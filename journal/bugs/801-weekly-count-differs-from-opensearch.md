@@ -1,0 +1,13 @@
+# 801. One weekly count differed from OpenSearch's
+
+**Open. It is not known which system was wrong.**
+
+**Found by** `compare_requests.py` on 5 million listings in two shards, at `70b378f0`; [cars.md](../cars.md#outside-the-mix) has the command.
+
+**How it showed.** In 1 of 40 checks of `price_trend`, for `brand-0`, the week from 2025-05-05 had 10,372 documents in Tidemark and 10,562 in OpenSearch. The average prices differed too.
+Earlier weeks were equal, and later ones were not recorded. It was in the check that follows the writes, which change no count. About 10,550 are expected, with a standard deviation of 100.
+
+**Tried.** The same request on one shard, under writes, against counts from Lucene's postings and doc values: 517 searches of 1.5 million listings and 167 of 6.7 million, without a difference.
+That covers neither two shards nor the gateway. OpenSearch has its own [shortcut](https://github.com/opensearch-project/OpenSearch/pull/19438) for such histograms, which may or may not have applied.
+
+**Next.** Repeat the run with only this request. On a difference, send both systems a `_count` of that week.
