@@ -99,6 +99,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [search-page](search-page.md) | Highlighting, distinct counts and composed searches |
 | [nested-fields](nested-fields.md) | Nested objects in one Lucene document, and similar items |
 | [icu-analysis](icu-analysis.md) | ICU analysis, paths and compounds |
+| [cars](cars.md) | Another mapping, arrays in the packed rows, and the comparison at 5 million listings |
 
 | rebuilds | topic |
 | --- | --- |
@@ -146,6 +147,10 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [final-fix-test](final-fix-test.md) | An independent test of the last fixes, the caches and compressed sources |
 | [manual](manual.md) | What the manual keeps, and how it was checked |
 | [internals](internals/README.md) | Exact rules, thresholds and test methods |
+| [last-features-test](last-features-test.md) | An independent test of nested, similar items, ICU, vectors and the parallel backfill |
+| [final-promise-check](final-promise-check.md) | Recorded clients against each promise, and a second reading of the last fixes |
+| [manual-test](manual-test.md) | A newcomer's test of the manual |
+| [replaced-scripts](replaced-scripts.md) | Each deleted reproduction script, and its Java test |
 
 | measurements | topic |
 | --- | --- |
@@ -158,3 +163,4 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [regional-peak](regional-peak.md) | One region at its peak search rate |
 | [performance-0.3.0](performance-0.3.0.md) | The figures of earlier releases |
 | [sizing-0.3.0](sizing-0.3.0.md) | Sizing with their costs |
+| [churn](churn.md) | An hour of writes and searches |

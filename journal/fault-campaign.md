@@ -237,3 +237,10 @@ The first full run, on `08e2b25e`, found [bug 201](bugs/201-emptied-log-node-nev
 | `9eb06a8a` | 20270108 | 144 | 18 | 19 | 1.9 s | 1.5 s | 0 |
 
 That lag is the audit's, from each acknowledgement. `bench` counts from a write's scheduled time, which includes its wait in a paused gateway, and saw 22.2 s.
+
+## The campaigns on 0.4.0
+
+2027-01-09. **Neither campaign has passed on this code.** `five_region_campaign.py --seed 20270108 --write-rate 5000 --search-rate 500 --duration 720` ran once, at `3c121561`, on 22 cores of a busy machine.
+It failed in its set-up, before any fault: fewer than 710 writes/s were saved, and a leader reported 201 ms of waiting for a CPU. The host withheld about a fifth of the CPU time later that hour.
+A regression is therefore not excluded, but [separate machines](log-regions.md#the-loss-of-home-at-30000-writess) held 30,000 writes/s on combined nodes of four cores. The [slow campaign](lag-status.md) was starved in the same way.
+[A shorter campaign](marketplace-peak.md#faults-at-that-size) ran on separate machines. The 20,000 new simulation seeds were not run, for lack of cores; the 1,000 of the test suite pass.

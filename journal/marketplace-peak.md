@@ -79,3 +79,33 @@ Next time, wait for the report itself, and not for a timeout.
 
 Since question 2, sources are compressed, merges follow the cost of searches, and a rebuild uses several threads and yields to searches. No rebuild has cut over at this size,
 increments have not crossed a capped link, and the gain from four times the index nodes is unknown. All three need the layout of question 2, so one cluster answers them.
+
+**Answer, for `6503ccb2`: both rebuilds end, but late, and the increments hold.** These processors had AVX-512. Hosts withheld up to 3.6 cores of an index node, and about 7 of the 96 at saturation.
+Each row is one run beside 30,000 writes/s, in this order on one load. No check found a wrong answer, and no write failed.
+
+| run | shards | searches/s | search p50, p99, ms | refused searches | remote lag p50, p99.9, maximum, ms |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 offered, 30 s | 3 | **37,150** | 200, 418 | 7% | 391, 557, 573 |
+| The 50 s before a rebuild | 3 | 21,976 | 22, 55 | Not reported apart | |
+| A local rebuild, its first 310 s | 3 to 6 | 21,929 | 34, 235 | 0.3% | 258, 582, 655 |
+| 100,538 increments/s, 300 s | 6 | 14,097 of 15,000 | 167, 422 | 6% | 399, 655, 774 |
+| 28,000 offered, 600 s | 6 | 27,543 | 90, 387 | 1.6% | 303, 594, 746 |
+| A rebuild from home, its first 570 s | 6 to 3 | 21,944 | 37, 281; before it 29, 97 | 0.2% | 255, 664, 803 |
+| 42,000 offered, 30 s | 3 | 32,078 | 204, 440 | 24% | 406, 606, 639 |
+| One copy, on 3 of the 12 nodes; 11,500 offered, 30 s | 3 | 8,999 | 188, 248 | 22% | 391, 590, 602 |
+
+- **At saturation** the index machines were busy for about 82 cores, or 2.2 ms per search with writes, merges and tunnels. The processors differ from those of question 2, so the rise from 30,238 is no measured gain of the code.
+- **The local rebuild** took 183 s at home and 427 s in the region; the one from home took 208 and 897 s. The load ended before both cutovers, so neither ran at the peak to its end. Nearly full disks paused some builders of the first.
+  The second sent 5.8 GB while the load ran, at about half of the spare link. Refusals fell from 7% to 0.3%, but with more capacity, so [the scheduler's change](rebuild-under-load.md) has no gain of its own here.
+- **A rebuilt shard can cut over unmerged,** and then stay so under load: [822](bugs/822-rebuilt-shard-stays-unmerged.md). That spoils the run with increments. The probes' searches waited 146 ms of its median lag.
+  Increments were acknowledged in 47 ms at p50 and 188 at p99.9, with 4.4 to 5.2 busy cores on the leader, and 50 WAN bytes per operation of either kind. We should have run them before the rebuild.
+- **We offered 28,000 for the ten minutes** because three shards had served 37,150. Six shards on the same nodes cost more, so that run was near saturation.
+- **Four times the nodes served 3.6 times the searches,** in the last two rows. The three nodes of the last row were among those from which the least CPU time was withheld.
+
+### Faults at that size
+
+The same cluster then took 18 faults in four minutes, at 30,000 writes/s and 12,000 searches/s, beside the audit. Six hit log nodes, six home's other nodes, and six the region: kills, pauses, an empty and an old disk.
+`bench` found no violation in 8.8 million writes, and the longest time without a saved write was 1.2 s. The audit recorded 56,431 writes and 42,382 reads through 50 generations, with no lost write and no wrong answer.
+
+**The audit still failed,** with 4,442 writes over 3 s and five periods of up to 19 s without reads. Home had only one copy of each shard, which we overlooked, and each of those periods began with a fault on one of its index nodes.
+The violations that it printed are all at home. The region's lag in `bench` reached 17.6 s, beside acknowledgements of up to 17.3 s from a gateway that was paused for 17 s. So this run does not show the 3 s under faults.

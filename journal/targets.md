@@ -1,31 +1,41 @@
 # Status of the targets
 
-2027-01-09. No target is met as a whole. The figures for 0.3.0 are from [the manual](../docs/performance.md) and from model testers' runs on separate machines.
+2027-01-09. Of the fourteen targets, T30 is met. [The manual's table](../docs/performance.md) has each current figure and its source; this one adds 0.3.0 and the cause of each miss.
 
-| | what | 0.3.0 | target | now |
-| --- | --- | --- | --- | --- |
-| T20 | Marketplace searches in one region | 12,000/s at 3.4 to 4 ms | 45,000/s at 0.9 ms | Missed. [The regional layout](marketplace-peak.md) saturates at 30,238/s, and holds 22,000/s for 60 s at a p99 of 77 ms. A search takes 1.9 ms in the search threads, and 2.8 with all other work of those machines. One run, without AVX-512, before compressed sources. Second passes gained 11% in [text](text-matching.md) and 12% in [rows and sorts](large-shard-costs.md); the profile is flat. |
-| T21 | 40 million listings on a node | By estimate 8 ms and 2 kB | 0.8 ms, 1.2 kB | [One harness run](large-node.md) with 30 million listings in 6 shards and 4 GB of heap: **0.92 kB, met**; 0.97 to 1.11 ms, missed. 40 million were not run. |
-| T22 | Searches per CPU second beside OpenSearch | 5.5x | 12x | Not measured. Beside 0.3.0, [29 requests](large-shard-costs.md) take two thirds of the CPU on average; `optional_text` takes 1.5 times, and `brand_sellers` 1.09. The latter took **160 to 190 ms** on 6.7 million listings and 7 ms on 3 million, which is unexplained. |
-| T23 | A search on gateways and relays | 220 to 570 µs | 100 or 200 µs | Missed: [307 µs, and 197 beside a local copy](search-fixed-cost.md), at 5,000/s with TLS. One thread per search gained nothing. A gateway of the regional run took 350. |
-| T24 | A write | 122 µs per copy, 345 WAN bytes | 50 µs, 170 bytes; 10 µs per attribute update | **158 bytes, met.** A copy took 58 to 73 µs on [real processes](cluster-cost.md), before compression added about 4; 73 to 105 in a busy harness. [The leader](leader-cost.md) takes 88 µs, and about 27 per increment. Missed. |
-| T25 | Increments | None | 100,000/s; search CPU 1.2x | Missed. [Separate machines](marketplace-peak.md) saved 100,970 increments/s beside 30,059 writes/s, for 30 s and without a WAN, at a lag p99.9 of 1,131 ms. Not repeated since the leader stopped reading sources for them. |
-| T26 | Steady lag | p50 211 ms, p99.9 447 to 786 | 185, 300 | Missed. [At 22,000 searches/s](marketplace-peak.md): p50 221 ms, p99.9 358. With 1% loss at a large MTU, the maximum was 655. Shorter ticks were not tried. |
-| T27 | One node killed, paused or slow | 2.2 s; 7.6 s if slow | 1.2 s; 2 s | Missed. [At 22,000 searches/s](marketplace-peak.md), one run each: leader killed 1.82 s, paused 1.74; an index node or relay up to 0.76; no failed request. A leader's slow disk took 6.8 s, and 2.02 after [a fix](bugs/682-slow-store-reads-keep-leader.md). |
-| T28 | Beside 128 bulk writers | A delete takes 4.2 s; 57% of searches refused | 150 ms above idle; search p99 1.5x; bulks keep 70% | Missed, in [one run on 8 cores](leader-cost.md). Delete p99 342 ms (idle, 136); search p99 204 ms (idle, 36); bulks keep 37%. |
-| T29 | A rebuild at the peak | No cutover | 3 min | Missed. [At 22,000 searches/s](marketplace-peak.md), 7% were refused, and the rebuild failed on home's 24 GB disks. At the whole peak of standard searches it had not cut over after eight minutes. |
-| T30 | Home is lost | A manual restore | 3 s, no loss | Not run at 30,000 writes/s. [At 1,000](log-regions.md), four runs: no loss, and the slowest write took 1.8 to 2.4 s. A move failed no write, at a lag of 1.4 and 1.9 s; 2.07 s with a home-only log, a miss. The layout raises the median acknowledgement from 60 to 166 ms, and doubles the WAN bytes. |
-| T31 | A zone or node is lost | A manual drain | Unattended | [With 200,000 listings](zones-and-lost-nodes.md) and a timeout of 10 s, two copies returned unattended in 14 to 16 s. One of three runs refused 87 searches after the zone's return. |
-| T32 | The whole peak | Never run | 640 cores | Missed. [One run of the standard mix](marketplace-peak.md) on 720 cores, 298 of them busy: 197,525 searches/s and 30,030 writes/s for ten minutes, through the leader's death, with about 12,100 failed requests. Its report was lost, so latency and lag are unknown. |
-| T33 | Scale | Never run | 3.4x; 0.05 idle cores | Scaling is not measured. [Idle](scale.md), with C1: 0.08 cores on a gateway or index node, 0.2 on a relay, 0.27 to 0.41 on a log node. Missed. |
+| | 0.3.0 | now | cause of the miss, and what is not measured |
+| --- | --- | --- | --- |
+| T20 | 12,000 searches/s | Saturates at 30,238 to 37,150; target 45,000 at p99 50 ms | A search takes 1.9 ms in the search threads, against 0.9. Second passes gained 11% in [text](text-matching.md) and 12% in [rows and sorts](large-shard-costs.md), and the profile is flat. The only ten-minute run refused 1.6% of 28,000/s. |
+| T21 | By estimate 8 ms and 2 kB | 0.92 kB, met; 0.97 to 1.11 ms; both at 30 million | Six shards pay the cost per segment 30 times. 40 million were not run. |
+| T22 | 5.5x | 6.3x on the mix; 7.1x outside it; 5.7x on cars | Gateways and relays take half of what 12x allows. [Seven requests](cars.md#beside-030) take 1.04 to 1.34 times as long as in 0.3.0, and a `nested` filter alone three times as long as in OpenSearch. |
+| T23 | 220 to 570 µs | 307 µs; 197 beside a local copy | Sockets and TLS. One thread per search gained nothing. |
+| T24 | 122 µs, 345 bytes | 158 bytes, met; 58 to 105 µs per copy; 88 on the leader, and 27 per increment | See [leader-cost](leader-cost.md) and [cluster-cost](cluster-cost.md). |
+| T25 | None | 100,538/s for 300 s over the WAN, met; lag p99.9 655 ms | Searches queued, perhaps through [822](bugs/822-rebuilt-shard-stays-unmerged.md). The rise of CPU per search was not isolated. |
+| T26 | p50 211, p99.9 447 to 786 | p50 221 ms, p99.9 358, at 22,000 searches/s | [Ticks of 25 ms](lag-status.md) gained nothing overall. Loss at an MTU of 1,500 was not run on separate machines. |
+| T27 | 2.2 s; 7.6 s if slow | 1.82 s; 2.02 s on a slow disk | Only the leader's faults miss. |
+| T28 | A delete takes 4.2 s | Delete p99 342 ms; bulks keep 37% | [A second attempt](lag-status.md) gave no valid measurement. |
+| T29 | No cutover | 427 s from local data, 897 s from home; 0.3% refused | One copy builds each shard, on the 1.4 cores that searches leave ([roofline](rebuild-under-load.md#the-roofline)). Both cutovers came after the load. |
+| T30 | A manual restore | **Met:** 1.68 s and no loss; a move has 1.7 s of lag | One run each. Raft's WAN bytes were measured only at 1,000 writes/s, where the layout doubles the total. A move of a home-only log took 2.07 s of lag. |
+| T31 | A manual drain | Unattended in 14 to 16 s, at 200,000 listings | One of three runs refused 87 searches. |
+| T32 | Never run | 197,525/s of the standard mix on 720 cores | It follows from T20. The one run's report was lost, and it was not repeated. |
+| T33 | Never run | 3.6x, met; lag p99.9 0.65x, met; 0.15 idle cores | An index node sends seven control requests every 100 ms, which set the failover times. |
+
+## The final checks
+
+| check | result |
+| --- | --- |
+| [Recorded clients against each promise](final-promise-check.md) | One wrong answer outside the fault model, [860](bugs/860-old-and-empty-relay-disks.md). It ran at low rates, before the last fixes. |
+| [Faults at the regional size](marketplace-peak.md#faults-at-that-size) | No loss and no wrong answer. The audit failed on lag and availability at home, which had one copy. |
+| [Both five-region campaigns](fault-campaign.md#the-campaigns-on-040) | **Not passed.** Each was starved of CPU before its first fault. |
+| 20,000 new simulation seeds | **Not run.** |
+| [An hour of churn](churn.md) | No drift of disk, CPU or lag on a small index. Memory rose until near the end. |
+| A rolling upgrade from 0.3.0 under load, and the stored data of every release | `MembershipIT` and `StoredClusterIT` |
+| The whole set of reproduction scripts | **Not run.** By reading, [four](final-fix-test.md) cannot finish their set-up. |
 
 ## Next, in order
 
-1. Fix [684](bugs/684-replacement-appears-complete-too-early.md), which sometimes fails `ZonesIT`. Fix [660](bugs/660-quantization-loses-neighbors.md), and turn graphs on again. Finish [681](bugs/681-reseed-passes-cutover-for-a-deletion.md) and model it. The fixes of 680 to 683 and the FIFO order of an overloaded flow have no second reader.
-2. Verify: neither the five-region campaign nor the whole script set has run since 0.3.0. No tester has run the fixes of 304, 330, 373, 465 to 467, 500, 501 and 520. A restore in another region has no model or simulation, and in one run only one of three old log nodes had logged its fence after 20 s. [test-changes](test-changes.md) lists three tests that are now less strict.
-3. `brand_sellers` at size, and T22 with an independent mapping. Probes of postings without AVX-512, which took 6% of a search.
-4. A rebuild under load: its merges and refusals, and the copies' slow fetch.
-5. T25 for five minutes over a WAN, T33, shorter ticks, T28's bulk rate, a campaign with slow nodes and loss, and an hour of churn. A restarted node gets no gradual traffic beyond the router's probes.
-6. Real feeds and containers; binary and stored vectors, nested queries, and languages. Regions should show the records after their last tick.
-7. The remaining standard names, one test system, the shorter manual, and the pages on performance and sizing.
-8. At the release, record the wire schema, and add a stored cluster with update files, mapped postings and compressed sources.
+1. Attribute [801](bugs/801-weekly-count-differs-from-opensearch.md). Make the relays detect 860. Make `export --data-dir` fail at a corrupt entry. Copy or refuse a dynamic template's `copy_to` inside `nested`.
+2. Run both campaigns, the seeds and the scripts on an idle machine. No tester has run the fixes of 275, 304, 330, 331, 406, 467, 520, 681, 682, 683, 701, 702 and 840 to 844. Two branches of `CpuScheduler` [have no test](test-changes.md).
+3. Rebuilds under load: [820](bugs/820-rebuild-causes-refusals.md) to 822. Then T28's bulk rate, and the requests that are slower than in 0.3.0.
+4. A region without home stays at its last tick, [by a decision on cost](restore-in-another-region.md). The simulation cannot run the two Raft groups of a restore elsewhere.
+5. Vectors in binary, and their CPU target. Japanese, Polish and Ukrainian analysis, whose libraries were not available. 20,000 synonym rules take 1.5 s to change. The container files have never run in an engine.
+6. About 310 Python scripts remain, in several cluster classes. Stored components keep their old names, such as `founders` and `replayFloorSeqNo`, and so does the message `DeleteScan`.

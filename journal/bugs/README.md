@@ -395,8 +395,17 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [761](761-ready-before-recovery.md) | fixed | promise | `/_ready` is 200 before the node has recovered. | GatewayRoleTest |
 | [762](762-hibernate-search-does-not-boot.md) | fixed | promise | Hibernate Search does not boot. | IndexExpressionTest, IndexConditionTest, ClientExamplesIT |
 | [780](780-recover-deletes-new-index.md) | fixed | loss | Given a backup of the recovered home, `recover` deletes an index that was created there. | `operator_recover_deletes_new_index` |
-| [820](820-rebuild-causes-refusals.md) | fixed | promise | A rebuild makes a region at 70% of its capacity refuse 7% of the searches. | CpuSchedulerTest, StarvationTimerTest |
-| [821](821-rebuild-leaves-cores-idle.md) | fixed | promise | A rebuild takes over eight minutes beside idle cores. | ParallelLoadTest, CpuSchedulerTest |
+| [820](820-rebuild-causes-refusals.md) | open | promise | A rebuild makes a busy region refuse searches. Remaining: 0.3% at the regional peak. | CpuSchedulerTest, StarvationTimerTest |
+| [821](821-rebuild-leaves-cores-idle.md) | open | promise | A rebuild takes many minutes beside idle cores. Remaining: seven minutes at the regional peak. | ParallelLoadTest, CpuSchedulerTest |
+| [800](800-value-count-selects-from-empty-sample.md) | fixed | promise | Every `value_count` aggregation gets 400. | SearchPageTest |
+| [801](801-weekly-count-differs-from-opensearch.md) | open | wrong | One weekly count differed from OpenSearch's. It has not recurred, and it is unknown which system was wrong. |  |
+| [822](822-rebuilt-shard-stays-unmerged.md) | open | promise | A rebuilt shard cuts over unmerged, and searches get 429 for minutes. |  |
+| [840](840-icu-filter-reorders-marks-without-limit.md) | fixed | stall | An ICU token filter takes over 30 s for one document. |  |
+| [841](841-icu-transform-undercharges-ideographs.md) | fixed | stall | `icu_transform` is charged too few steps for Han text. |  |
+| [842](842-more-like-this-ignores-exhausted-budget.md) | fixed | wrong | `more_like_this` finds nothing for a document with millions of values. |  |
+| [843](843-aggregation-named-more-like-this.md) | fixed | promise | An aggregation named `more_like_this` cannot contain that query. |  |
+| [844](844-nested-object-ignores-deadline.md) | fixed | stall | A `nested` query does not check its deadline within an object. |  |
+| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with one old and one empty relay disk, and its watermark falls. The fault model excludes that, but the manual said "any disks", and is corrected. Remaining: the relays do not detect it. | `readpoint_old_and_empty_relay_disks` |
 
 ## Limits for which no fix is known
 
@@ -450,3 +459,7 @@ Suspected losses and wrong answers come first. Most are from reading.
 - A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. File mappings still rose with 900 replicas. Updates of one expensive document got 429 for 281 of 300 bulk items.
 - During a rolling upgrade, a region that missed a rollback may not switch until its index nodes are upgraded (169, 232). After the restore of a mixed cluster, the node of 0.2.0 was not healthy within 45 s (seen once).
 - Not measured: 30,000 writes/s; the cost of the new flow control and CPU shares at peak load; the scan of sources for field patterns in a large generation of indexing version 1 or 2. The demo is untried on 5 to 11 cores.
+- By reading, `export --data-dir` stops without an error at a corrupt entry in the middle of the open Raft segment ([final-promise-check](../final-promise-check.md)). In one run there, a log node with an old disk had not recovered after 31 s.
+- In one restore in another region, before the fix of 701, one old log node had not logged its fence after 30 s ([final-fix-test](../final-fix-test.md)).
+- A dynamic template's `copy_to` skips unmapped fields inside a `nested` object ([last-features-test](../last-features-test.md)).
+- A log node that `cluster replace` removes logs an ERROR about its stopped Raft server ([manual-test](../manual-test.md)).
