@@ -2,6 +2,7 @@
 
 2027-01-09. [The planner](planner.md), [update tables](update-tables.md) and [small records](small-records.md) had been timed only in harnesses.
 This entry compares 0.3.0 (`00d47870`) with `36b010f2` as whole clusters. That commit predates the [gateway changes](search-fixed-cost.md) and WAN parity.
+[The last section](#repeated-with-6d11bc0a) repeats the comparison with a later commit, on a less busy host.
 
 **A write takes 46% of the WAN bytes and 55% of a copy's CPU. The leader and a search cost the same as before. The cluster did not sustain 100,000 increments/s.**
 
@@ -109,3 +110,54 @@ These figures come from an overload, include the refusals, and are no basis for 
 - **The planner's gain of 1.3 to 1.6 times did not appear**, on two shards of 2 million listings with 10,000 writes/s each. No profile was taken.
 - **The leader's harness covers 30 of its 100 µs.** It omits sockets, Raft and compactions.
 - **Loading was slower in every pair**, by 5 to 35%. The host's load may explain that.
+
+## Repeated with `6d11bc0a`
+
+2027-01-09. The same method and machine size, without the index with `views`. The runs alternated, 0.3.0 first, and took 262 to 278 s each.
+
+```sh
+sed 's/if "--increment-rate" not in .*/if True:/' PATH/journal/cluster-cost.py > /tmp/cluster-cost.py
+python3 /tmp/cluster-cost.py /tmp/cluster-cost --warm-up 50
+```
+
+**By medians, a write takes 46% of the WAN bytes and 51% of a copy's CPU. A search of the mix takes 74% of the search threads' time. The leader costs the same as before.**
+
+| | 0.3.0 | `6d11bc0a` |
+| --- | --- | --- |
+| Wait of the virtual CPUs for the host, s | 41, 6, 48 | 11, 10, 7 |
+| Load, s | 112, 100, 105 | 111, 110, 107 |
+| Saved writes/s | 19,990, 19,853, 20,022 | 20,041, 20,071, 20,025 |
+| WAN bytes per write | 342, 342, 342 | 158, 158, 158 |
+| **µs per write:** leader | 88, 89, 101 | 95, 85, 80 |
+| Both followers | 61, 62, 64 | 65, 61, 57 |
+| Home's gateways | 42, 39, 47 | 44, 39, 40 |
+| Home's relays | 41, 39, 43 | 38, 34, 34 |
+| Home's index node, without searches | 106, 111, 116 | 63, 52, 57 |
+| ... its apply threads | 32, 30, 34 | 21, 19, 19 |
+| ... its merge and background threads | 39, 47, 44 | 19, 13, 18 |
+| The searched index node | 133, 119, 148 | 81, 65, 59 |
+| **µs per search of the mix:** index node | 946, 908, 1,080 | 935, 714, 794 |
+| ... its search threads, mean of two phases | 921, 859, 1,120 | 830, 674, 683 |
+| Gateways | 241, 243, 362 | 220, 193, 191 |
+| Relays | 27, 34, 65 | 32, 26, 22 |
+| **µs per search that never repeats:** index node | 1,041, 849, 975 | 1,061, 842, 872 |
+| ... its search threads, mean of two phases | 976, 899, 1,089 | 880, 731, 733 |
+| Gateways | 243, 232, 312 | 208, 192, 189 |
+| Relays | 19, 23, 31 | 17, 22, 24 |
+| Searches refused with 429, of 200,000 | 222, 0, 20,159 | 0, 0, 0 |
+| Failed requests in the warm-up | 1,977, 1,186, 2,551 | 671, 396, 807 |
+| Latency of the mix, p50, ms | 13.9, 12.9, 123.9 | 11.2, 10.7, 10.6 |
+| ... p99 | 201, 230, 230 | 42, 29, 32 |
+| Latency of searches that never repeat, p50, ms | 16.1, 12.4, 33.5 | 11.1, 10.6, 10.8 |
+| ... p99 | 212, 139, 315 | 50, 43, 30 |
+| Remote lag, p50, ms | 199, 196, 213 | 195, 191, 190 |
+| ... p99.9 | 610, 510, 750 | 285, 274, 266 |
+| ... maximum | 643, 582, 786 | 330, 303, 305 |
+| Violations, all `failed_request` with status 429 | 226, 0, 20,562 | 0, 0, 0 |
+
+- No write failed after the warm-up, and no check found a wrong answer. Every run had failed requests in its warm-up.
+- Of the first table's targets, the WAN bytes are met. A copy, the leader, and gateways and relays (252, 219 and 213 µs per search of the mix) still miss theirs.
+  The targets for a search on the index node apply to five times the listings.
+- The two commits' ranges overlap for the leader, and for the index node's whole process per search. Three runs do not show a gain there.
+- The two runs of 0.3.0 that refused searches also waited longest for the host. Its second run waited the least of all six, and still had a p99 of 230 ms and a lag p99.9 of 510 ms.
+- The host was far less busy than in the first comparison, and 0.3.0's medians are lower too. The figures of `36b010f2` and `6d11bc0a` are therefore not comparable.
