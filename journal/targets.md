@@ -8,7 +8,7 @@
 | T21 | By estimate 8 ms and 2 kB | 0.92 kB, met; 0.97 to 1.11 ms; both at 30 million | Six shards pay the cost per segment 30 times. 40 million were not run. |
 | T22 | 5.5x | 6.3x on the mix; 7.1x outside it; 5.7x on cars | Gateways and relays take half of what 12x allows. [Seven requests](cars.md#beside-030) take 1.04 to 1.34 times as long as in 0.3.0, and a `nested` filter alone three times as long as in OpenSearch. |
 | T23 | 220 to 570 µs | 307 µs; 197 beside a local copy | Sockets and TLS. One thread per search gained nothing. |
-| T24 | 122 µs, 345 bytes | 158 bytes, met; 58 to 105 µs per copy; 88 on the leader, and 27 per increment | See [leader-cost](leader-cost.md) and [cluster-cost](cluster-cost.md). |
+| T24 | 122 µs, 345 bytes | 158 bytes, met; 52 to 105 µs per copy; 88 on the leader, and 27 per increment | See [leader-cost](leader-cost.md) and [cluster-cost](cluster-cost.md). |
 | T25 | None | 100,538/s for 300 s over the WAN, met; lag p99.9 655 ms | Searches queued, perhaps through [822](bugs/822-rebuilt-shard-stays-unmerged.md). The rise of CPU per search was not isolated. |
 | T26 | p50 211, p99.9 447 to 786 | p50 221 ms, p99.9 358, at 22,000 searches/s | [Ticks of 25 ms](lag-status.md) gained nothing overall. Loss at an MTU of 1,500 was not run on separate machines. |
 | T27 | 2.2 s; 7.6 s if slow | 1.82 s; 2.02 s on a slow disk | Only the leader's faults miss. |
@@ -26,6 +26,7 @@
 | [Recorded clients against each promise](final-promise-check.md) | One wrong answer outside the fault model, [860](bugs/860-old-and-empty-relay-disks.md). It ran at low rates, before the last fixes. |
 | [Faults at the regional size](marketplace-peak.md#faults-at-that-size) | No loss and no wrong answer. The audit failed on lag and availability at home, which had one copy. |
 | [Both five-region campaigns](fault-campaign.md#the-campaigns-on-040) | **Not passed.** Each was starved of CPU before its first fault. |
+| [0.3.0 against the final code](cluster-cost.md), three times each | A copy takes half the CPU per write, and the lag p99.9 is under half. The leader and a search on the index node are within the noise. |
 | 20,000 new simulation seeds | **Not run.** |
 | [An hour of churn](churn.md) | No drift of disk, CPU or lag on a small index. Memory rose until near the end. |
 | A rolling upgrade from 0.3.0 under load, and the stored data of every release | `MembershipIT` and `StoredClusterIT` |
