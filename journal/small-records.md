@@ -75,3 +75,8 @@ so the leader creates no more deltas. A small edit of a keyword therefore rewrit
 A script is parsed into assignments and additions, each of which becomes a partial document for the existing merge. Home resolves it, so a record has absolute values, and the receipts of
 [write-resend.md](write-resend.md) execute it once. Fractions are added in decimal: with doubles, as in Painless, `0.29 - 0.01` would store `0.27999999999999997`. The result is checked against the field's type
 in each generation, since under `ignore_malformed` an overflow would pass validation, and drop the document from every range query on the field.
+
+## Sums through faults
+
+`bench` ran once at `88b99180`, on two local regions with 10% of the messages reordered and 10% duplicated, at 500 writes/s and 2,000 increments/s for 170 s. The run had a rebuild, kills of the leader, an index node and a relay,
+and a cut of 35 s past a retention of 1 MB, after which the shards backfilled. It saved 343,338 increments, and no check found a violation. The 235 requests without a response are not attributed.
