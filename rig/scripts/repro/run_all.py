@@ -34,7 +34,7 @@ class Bug(NamedTuple):
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("bugs", nargs="*", default=["1-999"], help="bug numbers or ranges, such as 8 21-25")
+    parser.add_argument("bugs", nargs="*", help="bug numbers or ranges, such as 8 21-25; by default, all")
     parser.add_argument("--quick", action="store_true", help="run only the scripts in quick.txt")
     parser.add_argument("--control", action="store_true", help="omit each trigger; every script must then pass")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_PER_JOB))
@@ -58,7 +58,7 @@ def read_bugs() -> list[Bug]:
 
 def select_script_names(bugs: list[Bug], arguments: argparse.Namespace) -> list[str]:
     bounds = [[int(bound) for bound in bug_range.split("-")] for bug_range in arguments.bugs]
-    selected_bugs = [bug for bug in bugs if any(pair[0] <= bug.number <= pair[-1] for pair in bounds)]
+    selected_bugs = [bug for bug in bugs if not bounds or any(pair[0] <= bug.number <= pair[-1] for pair in bounds)]
     names = list(dict.fromkeys(name for bug in selected_bugs for name in bug.script_names))
     if arguments.quick:
         return [name for name in (SCRIPT_DIRECTORY / "quick.txt").read_text().split() if name in names]

@@ -23,7 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "tidemark",
         description = "Keeps read-only copies of a search index current in distant regions.",
-        version = "Tidemark 0.4.0",
+        version = "Tidemark 0.5.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         usageHelpWidth = 110,

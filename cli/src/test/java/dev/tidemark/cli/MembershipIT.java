@@ -91,10 +91,9 @@ class MembershipIT {
         mixedIndex.verifyRegions();
         List.of("us-west-1", "us-east-3").forEach(MembershipIT::restartNode);
         if (!PREVIOUS_CLASS_PATH.isEmpty()) {
-            awaitClusterVersion(ClusterVersion.V0_3, "us-west-3");
-            // The remote region still has a gateway of the previous release, which omits the field.
+            awaitClusterVersion(ClusterVersion.V0_4, "us-west-3");
             JsonNode nodeList = cluster.execute(HOME, "GET", "/_cluster/nodes", "");
-            assertThat(nodeList.at("/nodes/us-west-3/build_version").asString()).isEqualTo("0.3");
+            assertThat(nodeList.at("/nodes/us-west-3/build_version").asString()).isEqualTo("0.4");
         }
         restartNode("us-west-3");
 
@@ -132,7 +131,7 @@ class MembershipIT {
         processes.startNode(node, true, PREVIOUS_CLASS_PATH);
         TestCluster.waitFor("the refusal of node " + node)
                 .until(() -> Files.readString(processes.getLogFile(node))
-                        .contains("node [" + node + "] runs a build of version 0.3; upgrade that node"));
+                        .contains("node [" + node + "] runs a build of version 0.4; upgrade that node"));
         runLocalCommand("remove " + node);
     }
 

@@ -9,7 +9,8 @@ import java.util.Arrays;
 public enum ClusterVersion {
     /** Release 0.3.0, and every stored catalog that names no version. */
     V0_3(1, "0.3"),
-    V0_4(2, "0.4");
+    V0_4(2, "0.4"),
+    V0_5(3, "0.5");
 
     /** The highest version that this build has. */
     public static final ClusterVersion LATEST = values()[values().length - 1];

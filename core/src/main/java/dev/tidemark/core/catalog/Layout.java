@@ -22,7 +22,7 @@ public record Layout(
         String mappingsJson,
         int indexingVersion) {
     /** The {@code indexingVersion} of new generations, once every node supports it. docs/formats.md lists the differences between versions. */
-    public static final int CURRENT_INDEXING_VERSION = 4;
+    public static final int CURRENT_INDEXING_VERSION = 5;
 
     public Layout {
         // A catalog of format version 2 lacks the component.
@@ -35,7 +35,11 @@ public record Layout(
 
     /** Returns the {@code indexingVersion} of a generation that begins under {@code catalog}. */
     public static int selectIndexingVersion(Catalog catalog) {
-        return catalog.supports(ClusterVersion.V0_4) ? CURRENT_INDEXING_VERSION : 3;
+        return switch (catalog.clusterVersion()) {
+            case V0_3 -> 3;
+            case V0_4 -> 4;
+            case V0_5 -> CURRENT_INDEXING_VERSION;
+        };
     }
 
     /** Returns a SHA-256 digest of all that decides which documents a query matches. Nodes of different releases compare it. */

@@ -75,6 +75,8 @@ class VersionGateTest {
             V0_4 | REQUEST 1  | .*requires version 0.4, but node .b. runs a build of version 0.3.*
             V0_4 | REQUEST 2  | accepted [0-9]+
             V0_4 | REQUEST 99 | accepted [0-9]+
+            V0_5 | REQUEST 2  | .*requires version 0.5, but node .b. runs a build of version 0.4.*
+            V0_5 | REQUEST 3  | accepted [0-9]+
             """)
     void answersAHandshakeByItsBuildNumber(ClusterVersion requiredVersion, String suffix, String expectedPattern)
             throws IOException {
