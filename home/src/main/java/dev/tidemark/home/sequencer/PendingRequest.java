@@ -49,6 +49,7 @@ final class PendingRequest {
     private int expectedRecordBytes;
     private int resultCount;
     private int receiptResultCount;
+    private int firstRefusedIndex = Integer.MAX_VALUE;
     private long firstSeqNo = Long.MAX_VALUE;
 
     /** Starts after the first operations, whose {@code committedResults} come from an earlier attempt. */
@@ -192,7 +193,16 @@ final class PendingRequest {
     /** Sets the result of the operation at {@code index}, and returns whether every operation now has one. */
     boolean setResult(int index, WriteResult result) {
         results[index] = result;
+        if (!coalesced && result.getHttpStatus() == 429) {
+            firstRefusedIndex = Math.min(firstRefusedIndex, index);
+        }
         return ++resultCount == results.length;
+    }
+
+    /** Returns the 429 of an operation of the same client before {@code index}, or null. Its retry must not follow a later operation. */
+    @Nullable
+    WriteResult findEarlierRefusal(int index) {
+        return firstRefusedIndex < index ? results[firstRefusedIndex] : null;
     }
 
     void sendResponse() {

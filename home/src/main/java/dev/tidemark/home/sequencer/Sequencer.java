@@ -310,6 +310,11 @@ public final class Sequencer {
         Resolution resolution = prepared.resolveNextWrite();
         Item item = slice.items.removeFirst();
         Share share = slice.share;
+        WriteResult earlierRefusal = item.request().findEarlierRefusal(item.index());
+        if (earlierRefusal != null) {
+            completeItem(item, earlierRefusal);
+            return;
+        }
         // Nothing else is sequenced between this check and the record, even if the process pauses there.
         if (item.request().isExpired(term.loop().getNanoTime())) {
             completeItem(item, EXPIRED_RESULT);
