@@ -3,7 +3,7 @@ package dev.tidemark.core.catalog;
 /**
  * A deleted index whose documents and tombstones home still stores. No region holds it.
  *
- * @param index as it was deleted, without its aliases and placement
+ * @param index as it was deleted, without its placement, and before cluster version 0.5 without its aliases
  * @param highestGenerationNumber a restore numbers the generations above it
  * @param deletedAtMillis the leader's wall clock, which is only displayed
  * @param elapsedMillis a lower bound of the time since the deletion, which leaders have measured on their monotonic clocks

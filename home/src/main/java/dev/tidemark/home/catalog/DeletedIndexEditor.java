@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.mapping.DeletedRetention;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,8 @@ public record DeletedIndexEditor(CatalogEditor editor) {
         List<Generation> unplacedGenerations = index.generations().stream()
                 .map(generation -> generation.withPlacements(Map.of()))
                 .toList();
-        IndexMetadata retained = index.withAliases(List.of(), Map.of(), editor.seqNo())
+        // A leader of release 0.4.0 would restore an alias that another index has taken.
+        IndexMetadata retained = (next.supports(ClusterVersion.V0_5) ? index : removeAliases(index))
                 .withGenerations(unplacedGenerations, index.activeGenerations(), index.rebuild());
         DeletedIndex deleted =
                 new DeletedIndex(retained, index.getHighestGenerationNumber(), nowMillis, retentionMillis, 0);
@@ -36,7 +38,7 @@ public record DeletedIndexEditor(CatalogEditor editor) {
                 .toList());
     }
 
-    /** The index keeps its id, and so its rows in the store. Without {@code newName} it gets the name that it had. */
+    /** The index keeps its id, and so its rows in the store. Without {@code newName} it gets the name that it had. It gets those of its aliases whose names are free. */
     public Catalog restoreIndex(String uuid, @Nullable String newName) {
         DeletedIndex deleted = editor.catalog().getDeletedIndex(uuid);
         String name = newName == null ? deleted.index().name() : newName;
@@ -47,9 +49,22 @@ public record DeletedIndexEditor(CatalogEditor editor) {
                     "resource_already_exists_exception",
                     "[" + name + "] already names an index; pass another name as [index]");
         }
-        IndexMetadata restored = deleted.index().withRestore(name, editor.seqNo());
+        List<String> freeAliases = deleted.index().aliases().stream()
+                .filter(alias ->
+                        !alias.equals(name) && editor.catalog().findIndex(alias).isEmpty())
+                .toList();
+        Map<String, Boolean> writeFlags = new TreeMap<>(deleted.index().writeFlagsByAlias());
+        writeFlags.keySet().retainAll(freeAliases);
+        // Adding them anew records this position, so that an alias change which was sent earlier is refused.
+        IndexMetadata restored = removeAliases(deleted.index())
+                .withAliases(freeAliases, writeFlags, editor.seqNo())
+                .withRestore(name, editor.seqNo());
         return editor.addRestoredIndex(restored, deleted.highestGenerationNumber() + 1)
                 .withDeletedIndexes(listOtherDeletedIndexes(deleted));
+    }
+
+    private IndexMetadata removeAliases(IndexMetadata index) {
+        return index.withAliases(List.of(), Map.of(), editor.seqNo());
     }
 
     public Catalog purgeIndex(String uuid) {

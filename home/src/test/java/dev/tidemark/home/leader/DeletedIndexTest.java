@@ -66,6 +66,26 @@ class DeletedIndexTest {
     }
 
     @Test
+    void restoresTheAliasesWhoseNamesAreFree() {
+        home.createIndex(
+                "items", "{'aliases':{'shop':{},'archive':{'is_write_index':false},'moved':{},'index':{},'old':{}}}");
+        String uuid = deleteIndex("items");
+        assertThat(writeDocument(WriteOperation.Type.INDEX, "shop", "a").getHttpStatus())
+                .isEqualTo(404);
+        home.createIndex("index", "{'aliases':{'moved':{}}}");
+        home.changeLeader();
+
+        Catalog catalog = home.call(new RestoreIndexRequest(uuid, "old")).catalog();
+
+        assertThat(catalog.getIndex("old").aliases()).containsExactlyInAnyOrder("shop", "archive");
+        assertThat(catalog.getIndex("moved").name()).isEqualTo("index");
+        assertThat(writeDocument(WriteOperation.Type.INDEX, "shop", "a").getHttpStatus())
+                .isEqualTo(201);
+        assertThat(writeDocument(WriteOperation.Type.INDEX, "archive", "a").getHttpStatus())
+                .isEqualTo(400);
+    }
+
+    @Test
     void aDelayedPurgeDoesNotApplyToALaterDeletion() {
         home.createIndex("items", "{}");
         String firstUuid = deleteIndex("items");
