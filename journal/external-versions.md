@@ -40,3 +40,38 @@ Accepting the third row's index operation under `always` was considered. It woul
 
 Its model takes the rules of the cluster version at its start. On a cluster of 0.3, which may be upgraded meanwhile, it sends only external versions on which both rules agree.
 The first guess, multiples of 2<sup>20</sup>, was not enough: a run repeated a delete's version after a create, which only 0.4 accepts. No such version is repeated now.
+
+## The rules as one table
+
+2027-01-10. The fixes of 285 and 286 each added an exception, and caused [977](bugs/977-load-null-row-deletes-document.md) and [968](bugs/968-retried-delete-removes-relisting.md).
+So this table was written before the next change. `WriteRulesTest.VERSION_TABLE` is the same table, and is that test's oracle. It replaces the first row's choice above.
+
+A column is the id's state and the write that carried its last external version. "yes" means that the versions admit the write; the other rules, such as `allow_recreate`, still apply.
+
+| write | live, from its last write | live, updated since | live, deleted and recreated since | live, never versioned | deleted with a version | deleted without |
+| --- | --- | --- | --- | --- | --- | --- |
+| unversioned index, create, upsert | yes | yes | yes | yes | **410** | yes |
+| unversioned delete | yes | yes | yes | yes | yes, and the column stays | yes |
+| lower version | 409 | 409 | 409 | 409 | 409 | 409 |
+| higher version, **also on an update** | yes | yes | yes | yes | yes | yes |
+| equal `external` index or update | 409 | 409 | 409 | 409 | 409 | 409 |
+| equal `external_gte` index | yes | 409 | 409 | 409 | 409 | 409 |
+| equal `external` delete | 409 | 409 | **409** | yes | 409 | 409 |
+| equal `external_gte` delete | yes | yes | **409** | yes | yes | yes |
+| a default null row of `load`, at an equal version | yes | **409** | **409** | **409** | `noop` | `noop` |
+
+Bold cells differ from 0.4.0. The 410 makes the two histories of "upsert, delete 5, upsert, delete 5" end alike: the second upsert is refused, whether it is a replay or a relisting. The third column
+can then only arise from older data.
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| The retried delete | Only a 409 for it, as in 0.3.0: bug 286 returns, and a replayed upsert revives a sold listing. | Refusing the unversioned recreation too |
+| Tombstones of 0.3.0, which all look versioned | A new origin code: every store, segment and export would get a new format. | The catalog records where cluster version 0.5 began (`exactVersionsSeqNo`). Only a later tombstone gives the 410. |
+| An unversioned delete of such a tombstone | Lifting the 410: a replay of "delete, upsert, delete 5" would revive the id. | It keeps the stored origin. |
+| A null row of `load` | 409 for every equal delete at version 0: a database whose versions begin at 0 could not delete a listing after a counter update. | Version 0 with `if_max_seq_no`, which `load` always sends, yields to unversioned writes and leaves no version on the tombstone. |
+| `external_gte` on an update | Passing an equal version, which repeats an increment. Refusing it, which drops a transaction's second update. | 400 |
+| A versioned update that changes nothing | `noop`: its version would not be stored, so a late lower one would pass. | It is saved. |
+| [285](bugs/285-update-consumes-external-version.md) | Letting every equal delete pass: "read version 5, delete with 6" would remove another client's version 6. | It passes only on a document from before `exactVersionsSeqNo`. |
+
+An unversioned write still counts as new whenever it arrives, so the second and third rows above keep their results. Refusing it would refuse every counter beside a versioned feed. A feed can now
+put its version on each kind of operation, and then has no such write.

@@ -76,7 +76,8 @@ def apply_operation(operation: dict, record: Record, settings: dict) -> tuple:
     repeats_version = is_last and external is not None and external == record.external_version
     version = record.version if repeats_version else max(record.version + 1, external or 0)
     if action == "delete":
-        allows_equal = is_gte or (is_live and record.external_origin == "earlier_delete")
+        is_recreated = is_live and record.external_origin == "earlier_delete"
+        allows_equal = not record.external_version if is_recreated else is_gte
     else:
         allows_equal = is_gte and is_live and is_last
     if external is not None and external < (record.external_version or 0) + (0 if allows_equal else 1):
@@ -87,7 +88,8 @@ def apply_operation(operation: dict, record: Record, settings: dict) -> tuple:
             return 409, None, None, None
         return (200, "deleted", version, None) if is_live else (404, "not_found", version, None)
     is_plain_update = action == "update" and "source" not in operation
-    if is_deleted and (is_plain_update or not (recreate == "always" or recreate and (action == "create" or external))):
+    recreates = recreate == "always" or recreate and (action == "create" or external)
+    if is_deleted and (is_plain_update or not recreates or (is_last and external is None)):
         if settings.get("skip_writes_to_deleted") and "if_seq_no" not in conditions:
             return 200, "noop", record.version, None
         return 404 if is_plain_update else 410, None, None, None
@@ -115,12 +117,13 @@ def set_external_version(record: Record, previous: Record, unobserved_operations
         record.external_version = None
     else:
         record.external_version, record.external_origin = previous.external_version, previous.external_origin
-        if previous.external_origin == "last_write":
-            record.external_origin = "earlier_delete" if previous.source is None else "earlier_put"
+        if previous.external_origin == "last_write" and previous.source is not None:
+            record.external_origin = "earlier_put"
 
 
 def is_unpredictable(operation: dict, record: Record) -> bool:
-    return record.is_ambiguous or (record.external_version is None and "version" in operation.get("conditions", {}))
+    reads_external_version = "version" in operation.get("conditions", {}) or record.source is None
+    return record.is_ambiguous or (record.external_version is None and reads_external_version)
 
 
 def get_token(operation: dict) -> Any:

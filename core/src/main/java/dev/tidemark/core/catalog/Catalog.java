@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param writeHold null if home accepts writes. It needs no cluster version, because the backups of every release get it.
  * @param deletedIndexes those that can be restored, in the order of their deletion
  * @param knownLossSeqNo another history that ends before this position has had its write hold, or the operator has declined one
+ * @param exactVersionsSeqNo where cluster version 0.5 began, or 0. An earlier write may have stored its {@code _version} as its external version.
  */
 public record Catalog(
         long seqNo,
@@ -32,7 +33,8 @@ public record Catalog(
         ClusterVersion clusterVersion,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WriteHold writeHold,
         List<DeletedIndex> deletedIndexes,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long knownLossSeqNo) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long knownLossSeqNo,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long exactVersionsSeqNo) {
     /** The version of the files that hold a catalog: the document store, Raft entries, the channel's segments and the register. */
     public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, ClusterVersion.LATEST.getFormatVersion());
 
@@ -45,7 +47,7 @@ public record Catalog(
     /** Returns a catalog of the latest cluster version that has no predecessor. A successor comes from the {@code with} methods, which keep the other components. */
     public static Catalog create(
             long seqNo, History history, Topology topology, List<IndexMetadata> indexes, Settings settings) {
-        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST, null, List.of(), 0);
+        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST, null, List.of(), 0, 0);
     }
 
     /** Returns the catalog before the first record. */
@@ -74,7 +76,8 @@ public record Catalog(
                 clusterVersion,
                 writeHold,
                 deletedIndexes,
-                knownLossSeqNo);
+                knownLossSeqNo,
+                exactVersionsSeqNo);
     }
 
     public Catalog withHistory(History newHistory) {
@@ -87,7 +90,8 @@ public record Catalog(
                 clusterVersion,
                 writeHold,
                 deletedIndexes,
-                knownLossSeqNo);
+                knownLossSeqNo,
+                exactVersionsSeqNo);
     }
 
     public Catalog withTopology(Topology newTopology) {
@@ -100,7 +104,8 @@ public record Catalog(
                 clusterVersion,
                 writeHold,
                 deletedIndexes,
-                knownLossSeqNo);
+                knownLossSeqNo,
+                exactVersionsSeqNo);
     }
 
     public Catalog withIndexes(List<IndexMetadata> newIndexes) {
@@ -113,7 +118,8 @@ public record Catalog(
                 clusterVersion,
                 writeHold,
                 deletedIndexes,
-                knownLossSeqNo);
+                knownLossSeqNo,
+                exactVersionsSeqNo);
     }
 
     public Catalog withSettings(Settings newSettings) {
@@ -126,7 +132,8 @@ public record Catalog(
                 clusterVersion,
                 writeHold,
                 deletedIndexes,
-                knownLossSeqNo);
+                knownLossSeqNo,
+                exactVersionsSeqNo);
     }
 
     public Catalog withWriteHold(@Nullable WriteHold newWriteHold) {
@@ -139,7 +146,8 @@ public record Catalog(
                 clusterVersion,
                 newWriteHold,
                 deletedIndexes,
-                knownLossSeqNo);
+                knownLossSeqNo,
+                exactVersionsSeqNo);
     }
 
     public Catalog withClusterVersion(ClusterVersion newClusterVersion) {
@@ -152,7 +160,10 @@ public record Catalog(
                 newClusterVersion,
                 writeHold,
                 deletedIndexes,
-                knownLossSeqNo);
+                knownLossSeqNo,
+                !supports(ClusterVersion.V0_5) && newClusterVersion.isAtLeast(ClusterVersion.V0_5)
+                        ? seqNo
+                        : exactVersionsSeqNo);
     }
 
     public Catalog withDeletedIndexes(List<DeletedIndex> newDeletedIndexes) {
@@ -165,7 +176,8 @@ public record Catalog(
                 clusterVersion,
                 writeHold,
                 newDeletedIndexes,
-                knownLossSeqNo);
+                knownLossSeqNo,
+                exactVersionsSeqNo);
     }
 
     public Catalog withKnownLossSeqNo(long newKnownLossSeqNo) {
@@ -178,7 +190,8 @@ public record Catalog(
                 clusterVersion,
                 writeHold,
                 deletedIndexes,
-                newKnownLossSeqNo);
+                newKnownLossSeqNo,
+                exactVersionsSeqNo);
     }
 
     /** Returns what a shard's stream carries: of the indexes, only those whose definition this record changes, without their generations. */

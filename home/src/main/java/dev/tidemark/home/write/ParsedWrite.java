@@ -133,11 +133,7 @@ public final class ParsedWrite {
 
     private Resolution resolvePut(DocumentState current) {
         Accepted versions = computeVersions(current);
-        DeletedIdPolicy policy = index.getDeletedIdPolicy();
-
-        if (current.kind() == Kind.DELETED
-                && !condition.allowRecreate()
-                && !(isExplicitRecreation() ? policy.explicitRecreate() : policy.implicitRecreate())) {
+        if (current.kind() == Kind.DELETED && !condition.allowRecreate() && !mayRecreate(current)) {
             return resolveFinalDelete(current);
         }
         if (current.kind() == Kind.LIVE && operation.type() == WriteOperation.Type.CREATE) {
@@ -158,6 +154,10 @@ public final class ParsedWrite {
     }
 
     private Resolution resolveUpdate(UpdateBody body, DocumentState current) {
+        if (condition.version() != null) {
+            // A replayed update gets 409, whether or not it fits the later document.
+            computeVersions(current);
+        }
         if (current.kind() != Kind.LIVE) {
             if (body.upsert() == null) {
                 if (current.kind() == Kind.DELETED && skipsDeletedId()) {
@@ -165,7 +165,7 @@ public final class ParsedWrite {
                 }
                 throw new ApiException(404, "document_missing_exception", "[" + key.id() + "]: document missing");
             }
-            if (current.kind() == Kind.DELETED && !index.getDeletedIdPolicy().implicitRecreate()) {
+            if (current.kind() == Kind.DELETED && !mayRecreate(current)) {
                 return resolveFinalDelete(current);
             }
             byte[] source = body.scriptedUpsert()
@@ -190,7 +190,7 @@ public final class ParsedWrite {
         if (result == null || !index.getAttributeRules().isApplicable(result.patch())) {
             return null;
         }
-        return body.detectNoop() && !result.changed()
+        return detectsNoop(body) && !result.changed()
                 ? createNoop(current)
                 : createChange(
                         Outcome.UPDATED,
@@ -202,7 +202,7 @@ public final class ParsedWrite {
 
     private Resolution resolveFromSource(UpdateBody body, DocumentState current) {
         SourceMerger.Merged merged = body.edit().applyTo(Objects.requireNonNull(current.source()), index);
-        if (body.detectNoop() && !merged.changed()) {
+        if (detectsNoop(body) && !merged.changed()) {
             return createNoop(current);
         }
         AttributeState attributes = findAttributeUpdate(current, merged.source());
@@ -210,6 +210,11 @@ public final class ParsedWrite {
                 ? index.validateMerged(key.id(), merged, body.edit(), current, checks)
                 : IndexingCost.ZERO;
         return createChange(Outcome.UPDATED, computeVersions(current), merged.source(), attributes, cost);
+    }
+
+    /** An external version must be stored even if the source stays, or a late update with a lower one would pass. */
+    private boolean detectsNoop(UpdateBody body) {
+        return body.detectNoop() && condition.version() == null;
     }
 
     private static Resolution createNoop(DocumentState current) {
@@ -224,9 +229,19 @@ public final class ParsedWrite {
         return operation.type() == WriteOperation.Type.CREATE || condition.version() != null;
     }
 
+    private boolean mayRecreate(DocumentState tombstone) {
+        DeletedIdPolicy policy = index.getDeletedIdPolicy();
+        return (isExplicitRecreation() ? policy.explicitRecreate() : policy.implicitRecreate())
+                && !lacksRequiredVersion(tombstone);
+    }
+
+    private boolean lacksRequiredVersion(DocumentState tombstone) {
+        return condition.version() == null && schema.getVersionRules().isVersionedTombstone(tombstone);
+    }
+
     /** Returns the versions after this write, or throws its conflict. */
     private Accepted computeVersions(DocumentState current) {
-        return switch (VersionRules.decideVersions(current, isDelete(), condition)) {
+        return switch (schema.getVersionRules().decideVersions(current, isDelete(), condition)) {
             case Accepted accepted -> accepted;
             case VersionRules.Conflict(String reason) -> throw createConflict(reason);
         };
@@ -321,10 +336,19 @@ public final class ParsedWrite {
                 410,
                 "document_deleted_exception",
                 "[" + key.id() + "]: the document was deleted at version [" + tombstone.version() + "]; "
-                        + (isExplicitRecreation()
-                                ? "a create or a higher external version starts the id again only with the index setting [allow_recreate: true]"
-                                : "an unversioned index operation or an upsert starts the id again only with the index setting"
-                                        + " [allow_recreate: always], which an ordered feed needs if it relists ids or sends an"
-                                        + " edit as a delete and a write"));
+                        + describeRecreation(tombstone));
+    }
+
+    private String describeRecreation(DocumentState tombstone) {
+        if (lacksRequiredVersion(tombstone)) {
+            return "its delete had the external version ["
+                    + tombstone.externalVersion().value()
+                    + "], so only a write with a higher one starts the id again, with the index setting [allow_recreate: true]";
+        }
+        return isExplicitRecreation()
+                ? "a create or a higher external version starts the id again only with the index setting [allow_recreate: true]"
+                : "an unversioned index operation or an upsert starts the id again only with the index setting"
+                        + " [allow_recreate: always], which an ordered feed needs if it relists ids or sends an"
+                        + " edit as a delete and a write";
     }
 }

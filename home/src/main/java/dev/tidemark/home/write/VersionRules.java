@@ -1,5 +1,7 @@
 package dev.tidemark.home.write;
 
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersion.Origin;
 import dev.tidemark.home.store.DocumentState;
@@ -9,10 +11,10 @@ import dev.tidemark.protocol.home.WriteCondition.VersionType;
 import java.util.Objects;
 
 /**
- * Orders a write against the stored state of its id. External versions compete only with each other, so unversioned
- * writes consume none of them. {@code _version} never falls. All functions are pure.
+ * Orders a write against the stored state of its id, by the table in journal/external-versions.md. External versions compete
+ * only with each other, so unversioned writes consume none of them. {@code _version} never falls. All functions are pure.
  */
-final class VersionRules {
+record VersionRules(Catalog catalog) {
     sealed interface Decision {}
 
     /** The versions of the id after the write. */
@@ -20,9 +22,7 @@ final class VersionRules {
 
     record Conflict(String reason) implements Decision {}
 
-    private VersionRules() {}
-
-    static Decision decideVersions(DocumentState current, boolean isDelete, WriteCondition condition) {
+    Decision decideVersions(DocumentState current, boolean isDelete, WriteCondition condition) {
         Long version = condition.version();
         ExternalVersion stored = current.externalVersion();
         long nextVersion = current.version() == Long.MAX_VALUE ? Long.MAX_VALUE : current.version() + 1;
@@ -32,12 +32,12 @@ final class VersionRules {
             if (nextVersion == current.version() && !isDelete) {
                 return new Conflict("current version [" + current.version() + "] cannot be incremented");
             }
+            boolean keepsOrigin = !lastWriteHadVersion || (isDelete && isVersionedTombstone(current));
             Origin earlierOrigin = live ? Origin.EARLIER_PUT : Origin.EARLIER_DELETE;
-            return new Accepted(
-                    nextVersion, lastWriteHadVersion ? new ExternalVersion(stored.value(), earlierOrigin) : stored);
+            return new Accepted(nextVersion, keepsOrigin ? stored : new ExternalVersion(stored.value(), earlierOrigin));
         }
 
-        ExternalVersion provided = getProvidedVersion(condition, version);
+        ExternalVersion provided = getProvidedVersion(isDelete, condition, version);
         if (current.kind() == Kind.ABSENT) {
             return new Accepted(version, provided);
         }
@@ -45,7 +45,6 @@ final class VersionRules {
             return new Accepted(Math.max(version, nextVersion), provided);
         }
 
-        boolean gte = condition.versionType() == VersionType.EXTERNAL_GTE;
         boolean equalAllowed;
         long versionIfEqual = lastWriteHadVersion ? current.version() : nextVersion;
         if (condition.exportedExternalVersion() != null) {
@@ -53,11 +52,10 @@ final class VersionRules {
             equalAllowed = version > current.version() || (version == current.version() && (live || isDelete));
             versionIfEqual = version;
         } else if (isDelete) {
-            // A replayed feed repeats a delete after the unversioned writes that precede it have recreated the id.
-            equalAllowed = gte || (live && stored.origin() == Origin.EARLIER_DELETE);
+            equalAllowed = admitsEqualDelete(current, condition);
         } else {
             // A repeated put must undo neither a delete nor a later update.
-            equalAllowed = gte && live && lastWriteHadVersion;
+            equalAllowed = condition.versionType() == VersionType.EXTERNAL_GTE && live && lastWriteHadVersion;
         }
         if (equalAllowed && provided.value() == stored.value()) {
             return new Accepted(versionIfEqual, provided);
@@ -67,20 +65,54 @@ final class VersionRules {
                 + provided.value() + "]");
     }
 
+    private boolean admitsEqualDelete(DocumentState current, WriteCondition condition) {
+        ExternalVersion stored = current.externalVersion();
+        boolean gte = condition.versionType() == VersionType.EXTERNAL_GTE;
+        if (current.kind() != Kind.LIVE) {
+            return gte;
+        }
+        return switch (stored.origin()) {
+            // Release 0.3.0 stored version 10 and an unversioned update as version 11.
+            case LAST_WRITE ->
+                gte || (stored.isImpliedBy(current.version()) && current.seqNo() < catalog.exactVersionsSeqNo());
+            case EARLIER_PUT -> gte && !isDefaultLoadRow(condition);
+            // A repeated delete must not remove the document that has been created since.
+            case EARLIER_DELETE -> stored.equals(ExternalVersion.NONE) && !isDefaultLoadRow(condition);
+        };
+    }
+
+    /**
+     * Returns whether {@code current} is certainly the tombstone of a delete with an external version. No unversioned write may
+     * recreate such an id: it could be a replay from before the delete, or a new document that a retry of the delete must spare.
+     */
+    boolean isVersionedTombstone(DocumentState current) {
+        return current.kind() == Kind.DELETED
+                && current.externalVersion().origin() == Origin.LAST_WRITE
+                && catalog.supports(ClusterVersion.V0_5)
+                && current.seqNo() > catalog.exactVersionsSeqNo();
+    }
+
     /** Returns whether {@code current} has the versions that this write would store or, for a delete, higher ones. */
     static boolean hasVersionsOfWrite(DocumentState current, boolean isDelete, WriteCondition condition) {
         Long version = condition.version();
         if (version == null) {
             return isDelete;
         }
-        ExternalVersion provided = getProvidedVersion(condition, version);
+        ExternalVersion provided = getProvidedVersion(isDelete, condition, version);
         return version <= current.version()
                 && (isDelete
                         ? provided.value() <= current.externalVersion().value()
                         : provided.equals(current.externalVersion()));
     }
 
-    private static ExternalVersion getProvidedVersion(WriteCondition condition, long version) {
-        return Objects.requireNonNullElse(condition.exportedExternalVersion(), ExternalVersion.ofLastWrite(version));
+    private static ExternalVersion getProvidedVersion(boolean isDelete, WriteCondition condition, long version) {
+        return Objects.requireNonNullElse(
+                condition.exportedExternalVersion(),
+                isDelete && isDefaultLoadRow(condition) ? ExternalVersion.NONE : ExternalVersion.ofLastWrite(version));
+    }
+
+    /** The command {@code load} sends a row without a version in this form. Every other write outranks it. */
+    private static boolean isDefaultLoadRow(WriteCondition condition) {
+        return condition.ifMaxSeqNo() != null && Objects.equals(condition.version(), 0L);
     }
 }

@@ -48,7 +48,9 @@ final class WriteParameters {
             checkParameter(
                     type != WriteOperation.Type.CREATE,
                     "create operations only support internal versioning. use index instead");
-            checkParameter(type != WriteOperation.Type.UPDATE, "update operations only support internal versioning");
+            checkParameter(
+                    type != WriteOperation.Type.UPDATE || condition.versionType() == VersionType.EXTERNAL,
+                    "update operations need the version_type external, because external_gte would execute a retry again");
             checkParameter(version != null && version >= 0, "an external version_type requires a non-negative version");
             checkParameter(ifSeqNo == null, "compare and write operations can not use versioning");
         } else {

@@ -18,6 +18,7 @@ public final class WriteSchema {
     private final Catalog catalog;
     private final Settings settings;
     private final int maxIdBytes;
+    private final VersionRules versionRules;
 
     private final Map<String, IndexRules> rulesByIndexName = new ConcurrentHashMap<>();
     private final Map<IndexCondition, Optional<ApiError>> violationsByCondition = new ConcurrentHashMap<>();
@@ -27,6 +28,7 @@ public final class WriteSchema {
         this.catalog = catalog;
         this.settings = settings;
         maxIdBytes = settings.get(CoreSettings.MAX_ID_BYTES);
+        versionRules = new VersionRules(catalog);
     }
 
     public long getCatalogSeqNo() {
@@ -44,6 +46,10 @@ public final class WriteSchema {
 
     public Optional<ApiError> findViolation(IndexCondition condition) {
         return violationsByCondition.computeIfAbsent(condition, _ -> condition.findViolation(catalog));
+    }
+
+    VersionRules getVersionRules() {
+        return versionRules;
     }
 
     History getHistory() {

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +39,11 @@ class FeedReplayTest {
         CREATE,
         UPDATE,
         UPSERT,
+        INCREMENT,
         DELETE
     }
 
-    /** {@code condition} is null for an unversioned event. */
+    /** {@code condition} is null for an unversioned event. {@code fields} differs among the events of one id. */
     private record Event(
             Action action,
             Map<String, Integer> fields,
@@ -57,14 +57,29 @@ class FeedReplayTest {
                             new WriteOperation(WriteOperation.Type.CREATE, INDEX_NAME, id, json.getBytes(UTF_8), null);
                         case UPDATE -> createUpdate(id, "{'doc':" + json + "}");
                         case UPSERT -> createUpdate(id, "{'doc':" + json + ",'doc_as_upsert':true}");
+                        case INCREMENT -> createUpdate(id, "{'script':'ctx._source.f0 += 100'}");
                         case DELETE -> createDelete(id);
                     },
                     condition);
         }
+
+        /** Returns the row after this event. A deleted row is null. */
+        @Nullable
+        Map<String, Integer> applyTo(@Nullable Map<String, Integer> row) {
+            if (action == Action.DELETE) {
+                return null;
+            }
+            Map<String, Integer> next = row == null || action == Action.INDEX ? new HashMap<>() : new HashMap<>(row);
+            if (action == Action.INCREMENT) {
+                next.merge("f0", 100, Integer::sum);
+            } else {
+                next.putAll(fields);
+            }
+            return next;
+        }
     }
 
-    /** The events of one id, and the database's row after them, which is null if it is deleted. */
-    private record Feed(List<Event> events, @Nullable Map<String, Integer> row) {}
+    private record Delivery(Event event, WriteResult result) {}
 
     @Test
     void acceptsTheNextExternalVersionAfterUnversionedUpdates() {
@@ -130,14 +145,32 @@ class FeedReplayTest {
     }
 
     @Test
-    void deletesAgainWhatAReplayedUpsertRecreated() {
+    void recreatesAnIdAfterAVersionedDeleteOnlyWithAHigherVersion() {
         SimulatedHome home = createHome(1, AllowRecreate.ALWAYS, false);
         WriteOperation upsert = createUpdate("a", "{'doc':{},'doc_as_upsert':true}");
         WriteOperation delete = withCondition(createDelete("a"), createVersion(EXTERNAL, 101));
 
-        assertThat(home.write(upsert, delete, upsert, delete, delete))
-                .map(WriteResult::getHttpStatus)
-                .containsExactly(201, 200, 201, 200, 409);
+        List<WriteResult> results =
+                home.write(upsert, delete, upsert, delete, withCondition(upsert, createVersion(EXTERNAL, 102)), delete);
+
+        assertThat(results).map(WriteResult::getHttpStatus).containsExactly(201, 200, 410, 409, 201, 409);
+        assertThat(results.get(2).error().reason()).contains("external version [101]");
+    }
+
+    @Test
+    void refusesAReplayOfUpdatesThatDependOnTheStoredSource() {
+        SimulatedHome home = createHome(1, AllowRecreate.FALSE, false);
+        home.write(createIndexWrite("a", "{'state':'draft','location':{'lat':1,'lon':2}}"));
+        List<String> patches =
+                List.of("{'state':'open'}", "{'state':'sold','location':{'lat':3}}", "{'location':null}");
+        WriteOperation[] feed = IntStream.range(0, patches.size())
+                .mapToObj(index -> withCondition(
+                        createUpdate("a", "{'doc':" + patches.get(index) + "}"), createVersion(EXTERNAL, index + 1)))
+                .toArray(WriteOperation[]::new);
+
+        assertThat(home.write(feed)).map(WriteResult::getHttpStatus).containsExactly(200, 200, 200);
+        assertThat(home.write(feed)).map(WriteResult::getHttpStatus).containsExactly(409, 409, 409);
+        assertThat(home.getLastSource()).isEqualTo("{'state':'sold','location':null}");
     }
 
     @Property(tries = 24)
@@ -145,12 +178,12 @@ class FeedReplayTest {
             @ForAll long seed, @ForAll AllowRecreate allowRecreate, @ForAll boolean skipWrites) {
         SimulatedHome home = createHome(seed, allowRecreate, skipWrites);
         Random random = new Random(seed);
-        Map<String, List<Event>> deliveriesById = new HashMap<>();
+        Map<String, List<Delivery>> deliveriesById = new HashMap<>();
         while (deliveriesById.size() < FEED_COUNT) {
-            List<Event> events = generateFeed(random, allowRecreate, true).events();
+            List<Event> events = generateFeed(random, 0.6);
             if (events.getLast().action() == Action.DELETE) {
                 String id = "id" + deliveriesById.size();
-                deliveriesById.put(id, deliverWithRewinds(home, random, id, events));
+                deliveriesById.put(id, deliverEvents(home, id, addRewinds(random, events)));
             }
         }
 
@@ -159,120 +192,127 @@ class FeedReplayTest {
                 assertThat(recordsById.get(id)).as("%s", deliveries).isInstanceOf(DocumentRecord.Delete.class));
     }
 
+    /**
+     * The model knows no version rule. It applies each confirmed write, but a versioned one only once, so a retry or replay that
+     * undoes a later write differs from it. Another client writes the same ids without versions.
+     */
+    @Property(tries = 24)
+    void appliesEachVersionedWriteOfAMixedFeedOnceAndInOrder(
+            @ForAll long seed, @ForAll AllowRecreate allowRecreate, @ForAll boolean skipWrites) {
+        SimulatedHome home = createHome(seed, allowRecreate, skipWrites);
+        Random random = new Random(seed);
+        Map<String, List<Delivery>> deliveriesById = new HashMap<>();
+        while (deliveriesById.size() < FEED_COUNT) {
+            List<Event> events = addRewinds(random, generateFeed(random, 0.6));
+            generateFeed(random, 0).forEach(event -> events.add(random.nextInt(events.size() + 1), event));
+            String id = "id" + deliveriesById.size();
+            deliveriesById.put(id, deliverEvents(home, id, events));
+        }
+
+        Map<String, DocumentRecord> recordsById = collectLastRecords(home);
+        deliveriesById.forEach((id, deliveries) -> {
+            Map<String, Integer> row = null;
+            List<Event> versionedEvents = new ArrayList<>();
+            for (Delivery delivery : deliveries) {
+                Event event = delivery.event();
+                if (delivery.result().hasRecord() && !versionedEvents.contains(event)) {
+                    row = event.applyTo(row);
+                    if (event.condition() != null) {
+                        versionedEvents.add(event);
+                    }
+                }
+            }
+            assertThat(parseRow(recordsById.get(id))).as("%s", deliveries).isEqualTo(row);
+            assertThat(versionedEvents.stream()
+                            .map(event -> event.condition().version())
+                            .toList())
+                    .as("%s", deliveries)
+                    .isSorted();
+        });
+    }
+
+    /** The feed has a version on every event, or on none. Without versions it has no increments, and no refused events. */
     @Property(tries = 24)
     void convergesToTheRowOfTheDatabase(
             @ForAll long seed, @ForAll AllowRecreate allowRecreate, @ForAll boolean skipWrites) {
         SimulatedHome home = createHome(seed, allowRecreate, skipWrites);
         Random random = new Random(seed);
-        List<Feed> feeds = Stream.generate(() -> generateFeed(random, allowRecreate, false))
-                .limit(FEED_COUNT)
-                .toList();
-        List<List<Event>> deliveriesByFeed = IntStream.range(0, FEED_COUNT)
-                .mapToObj(index -> deliverWithRewinds(
-                        home, random, "id" + index, feeds.get(index).events()))
-                .toList();
+        Map<String, Map<String, Integer>> rowsById = new HashMap<>();
+        while (rowsById.size() < FEED_COUNT) {
+            boolean versioned = random.nextBoolean();
+            List<Event> events = new ArrayList<>();
+            Map<String, Integer> row = null;
+            for (Event event : generateFeed(random, versioned ? 1 : 0)) {
+                boolean canCreate = events.isEmpty()
+                        || allowRecreate == AllowRecreate.ALWAYS
+                        || (allowRecreate == AllowRecreate.TRUE && (versioned || event.action() == Action.CREATE));
+                boolean valid = switch (event.action()) {
+                    case INDEX, UPSERT -> row != null || canCreate;
+                    case CREATE -> row == null && canCreate && !versioned;
+                    case UPDATE -> row != null;
+                    case INCREMENT -> row != null && row.containsKey("f0") && versioned;
+                    case DELETE -> true;
+                };
+                if (valid) {
+                    events.add(event);
+                    row = event.applyTo(row);
+                }
+            }
+            if (!events.isEmpty()) {
+                String id = "id" + rowsById.size();
+                deliverEvents(home, id, addRewinds(random, events));
+                rowsById.put(id, row);
+            }
+        }
 
         Map<String, DocumentRecord> recordsById = collectLastRecords(home);
-        int exactCount = 0;
-        for (int index = 0; index < FEED_COUNT; index++) {
-            Feed feed = feeds.get(index);
-            List<Event> deliveries = deliveriesByFeed.get(index);
-            Object source = recordsById.get("id" + index) instanceof DocumentRecord.Put put
-                    ? Json.MAPPER.readValue(put.source(), Map.class)
-                    : null;
-            List<Action> ambiguousActions = listAmbiguousActions(feed.events(), deliveries, true);
-            // Only under ALWAYS does an unversioned index operation undo an ambiguous delete.
-            if (allowRecreate != AllowRecreate.ALWAYS
-                    && listAmbiguousActions(feed.events(), deliveries, false).contains(Action.DELETE)) {
-                continue;
-            }
-            if (ambiguousActions.isEmpty()) {
-                assertThat(source).as("%s", deliveries).isEqualTo(feed.row());
-                exactCount++;
-            } else if (!ambiguousActions.contains(Action.DELETE)) {
-                assertThat(source).as("%s", deliveries).isNotNull();
-            }
-        }
-        assertThat(exactCount).isGreaterThan(FEED_COUNT / 2);
+        rowsById.forEach(
+                (id, row) -> assertThat(parseRow(recordsById.get(id))).as(id).isEqualTo(row));
     }
 
-    /**
-     * If the last event that replaces the whole document is a versioned index operation, returns the actions of the
-     * earlier unversioned events that were delivered after its version. Home cannot distinguish them from new writes,
-     * which a repetition of that operation must not undo.
-     */
-    private static List<Action> listAmbiguousActions(
-            List<Event> events, List<Event> deliveries, boolean unversionedIndexReplaces) {
-        Event replacement = events.reversed().stream()
-                .filter(event ->
-                        (event.action() == Action.INDEX && (unversionedIndexReplaces || event.condition() != null))
-                                || event.action() == Action.DELETE)
-                .findFirst()
-                .orElse(null);
-        if (replacement == null || replacement.action() == Action.DELETE || replacement.condition() == null) {
-            return List.of();
-        }
-        return deliveries.stream()
-                .dropWhile(event -> event.condition() == null
-                        || event.condition().version() < replacement.condition().version())
-                .filter(event -> event.condition() == null
-                        && event.action() != Action.CREATE
-                        && events.indexOf(event) < events.indexOf(replacement))
-                .map(Event::action)
-                .toList();
-    }
-
-    /** Unless {@code includesRefusedEvents}, each event is valid after those before it. */
-    private static Feed generateFeed(Random random, AllowRecreate allowRecreate, boolean includesRefusedEvents) {
+    /** Each event but a create has a version with {@code versionProbability}. Only an {@code external_gte} delete repeats one. */
+    private static List<Event> generateFeed(Random random, double versionProbability) {
         List<Event> events = new ArrayList<>();
-        Map<String, Integer> row = null;
-        long version = random.nextBoolean() ? 0 : 100;
-        for (int eventCount = 1 + random.nextInt(10); events.size() < eventCount; ) {
+        long version = random.nextBoolean() ? -1 : 100;
+        for (int eventCount = 1 + random.nextInt(12); events.size() < eventCount; ) {
             Action action = Action.values()[random.nextInt(Action.values().length)];
-            boolean versioned = (action == Action.INDEX || action == Action.DELETE) && random.nextInt(3) > 0;
-            boolean canCreate = events.isEmpty()
-                    || allowRecreate == AllowRecreate.ALWAYS
-                    || (allowRecreate == AllowRecreate.TRUE && (versioned || action == Action.CREATE));
-            boolean valid = switch (action) {
-                case INDEX, UPSERT -> row != null || canCreate;
-                case CREATE -> row == null && canCreate;
-                case UPDATE -> row != null;
-                case DELETE -> true;
-            };
-            if (!valid && !includesRefusedEvents) {
-                continue;
-            }
-
             WriteCondition condition = null;
-            if (versioned) {
-                boolean gte = random.nextBoolean();
-                boolean followsVersionedPut = row != null && events.getLast().condition() != null;
-                version += random.nextInt(gte && (action == Action.DELETE || followsVersionedPut) ? 0 : 1, 3);
+            if (action != Action.CREATE && random.nextDouble() < versionProbability) {
+                boolean gte = (action == Action.INDEX || action == Action.DELETE) && random.nextBoolean();
+                version = Math.max(0, version + random.nextInt(gte && action == Action.DELETE ? 0 : 1, 3));
                 condition = createVersion(gte ? EXTERNAL_GTE : EXTERNAL, version);
             }
-            Map<String, Integer> fields = Map.of("f" + random.nextInt(3), events.size());
-            events.add(new Event(action, fields, condition));
-            if (action == Action.DELETE) {
-                row = null;
-            } else if (valid) {
-                row = row == null || action == Action.INDEX ? new HashMap<>() : row;
-                row.putAll(fields);
-            }
+            events.add(new Event(action, Map.of("f" + random.nextInt(3), events.size()), condition));
         }
-        return new Feed(events, row);
+        return events;
     }
 
-    /** Delivers all events, and then a suffix. Either pass may also rewind midway. Returns the deliveries in order. */
-    private static List<Event> deliverWithRewinds(SimulatedHome home, Random random, String id, List<Event> events) {
+    /** Returns all events, and then a suffix. Either pass may also repeat an event, or rewind midway. */
+    private static List<Event> addRewinds(Random random, List<Event> events) {
         List<Event> deliveries = new ArrayList<>();
         for (int startOffset : List.of(0, random.nextInt(events.size() + 1))) {
             for (int offset = startOffset; offset < events.size(); ) {
                 deliveries.add(events.get(offset));
-                offset = random.nextInt(10) == 0 ? random.nextInt(offset + 1) : offset + 1;
+                offset = switch (random.nextInt(12)) {
+                    case 0 -> random.nextInt(offset + 1);
+                    case 1, 2 -> offset;
+                    default -> offset + 1;
+                };
             }
         }
-        home.write(deliveries.stream().map(event -> event.toOperation(id)).toArray(WriteOperation[]::new));
         return deliveries;
+    }
+
+    private static List<Delivery> deliverEvents(SimulatedHome home, String id, List<Event> events) {
+        List<WriteResult> results =
+                home.write(events.stream().map(event -> event.toOperation(id)).toArray(WriteOperation[]::new));
+        return IntStream.range(0, events.size())
+                .mapToObj(index -> new Delivery(events.get(index), results.get(index)))
+                .toList();
+    }
+
+    private static @Nullable Object parseRow(@Nullable DocumentRecord record) {
+        return record instanceof DocumentRecord.Put put ? Json.MAPPER.readValue(put.source(), Map.class) : null;
     }
 
     /** Also asserts that no version falls. */
@@ -291,7 +331,9 @@ class FeedReplayTest {
         SimulatedHome home = new SimulatedHome(seed, Map.of());
         home.createIndex(
                 INDEX_NAME,
-                "{'settings':{'allow_recreate':'" + allowRecreate + "','skip_writes_to_deleted':" + skipWrites + "}}");
+                "{'mappings':{'properties':{'f0':{'type':'long'},'location':{'type':'geo_point'}}},"
+                        + "'settings':{'allow_recreate':'" + allowRecreate + "','skip_writes_to_deleted':" + skipWrites
+                        + "}}");
         return home;
     }
 

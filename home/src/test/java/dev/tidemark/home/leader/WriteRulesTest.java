@@ -13,6 +13,7 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersion.Origin;
 import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.home.TestTopology;
 import dev.tidemark.protocol.home.UpdateIndexSettingsRequest;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteCondition.VersionType;
@@ -38,13 +39,32 @@ class WriteRulesTest {
         ALWAYS
     }
 
+    /**
+     * Whether the versions admit a write, as in journal/external-versions.md. The columns are the states of {@link #findColumn}: live from
+     * its last versioned write, updated since, recreated since, never versioned; deleted with a version, deleted without.
+     */
+    private static final Map<String, List<String>> VERSION_TABLE = """
+            unversioned put           | yes yes yes yes 410 yes
+            unversioned delete        | yes yes yes yes yes yes
+            lower                     | 409 409 409 409 409 409
+            higher                    | yes yes yes yes yes yes
+            equal external put        | 409 409 409 409 409 409
+            equal external_gte put    | yes 409 409 409 409 409
+            equal external delete     | 409 409 409 yes 409 409
+            equal external_gte delete | yes yes 409 yes yes yes
+            """.lines()
+            .map(line -> line.split(" *[|] "))
+            .collect(Collectors.toMap(cells -> cells[0], cells -> List.of(cells[1].split(" "))));
+
+    private static final int VERSIONED_TOMBSTONE_COLUMN = 4;
+
     /** A document of the reference model; a tombstone has no source. */
     private record Document(long version, ExternalVersion externalVersion, long seqNo, ObjectNode source) {}
 
-    /** What the reference model expects; {@code version} is 0 if the write emits no record. */
+    /** What the reference model expects; {@code version} is -1 if the write emits no record. */
     private record Expected(int status, long version, ObjectNode source) {
         static Expected ofUnsaved(int status) {
-            return new Expected(status, 0, null);
+            return new Expected(status, -1, null);
         }
     }
 
@@ -77,10 +97,10 @@ class WriteRulesTest {
             for (int index = 0; index < operations.size(); index++) {
                 WriteOperation operation = operations.get(index);
                 WriteResult result = results.get(index);
-                Expected expected = predictResult(operation, model.get(operation.id()), allowRecreate);
+                Expected expected = predictResult(operation, model.get(operation.id()), allowRecreate, clusterVersion);
                 boolean conditional =
                         operation.condition() != null && operation.condition().ifSeqNo() != null;
-                boolean refusedAsDeleted = expected.version() == 0
+                boolean refusedAsDeleted = expected.version() < 0
                         && model.containsKey(operation.id())
                         && List.of(404, 410).contains(expected.status());
                 boolean skipped = skipWrites && refusedAsDeleted && !conditional;
@@ -90,10 +110,10 @@ class WriteRulesTest {
                 assertThat(result.getHttpStatus())
                         .as("%s: %s", operation, result)
                         .isEqualTo(expected.status());
-                if (expected.version() > 0) {
+                if (expected.version() >= 0) {
                     assertThat(result.version()).isEqualTo(expected.version());
                     ExternalVersion externalVersion = upgraded
-                            ? predictExternalVersion(operation, model.get(operation.id()))
+                            ? predictExternalVersion(operation, model.get(operation.id()), clusterVersion)
                             : ExternalVersion.ofLastWrite(expected.version());
                     model.put(
                             operation.id(),
@@ -148,6 +168,59 @@ class WriteRulesTest {
                         "201 CREATED");
     }
 
+    @Test
+    void letsADefaultLoadRowDeleteOnlyWhatALoadHasWritten() {
+        SimulatedHome home = new SimulatedHome(1, Map.of());
+        home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
+        WriteCondition row = new WriteCondition(VersionType.EXTERNAL_GTE, 0L, null, null, Long.MAX_VALUE, false);
+        home.write(
+                withCondition(createIndexWrite("loaded", "{}"), row),
+                withCondition(createIndexWrite("updated", "{}"), row),
+                createUpdate("updated", "{'doc':{'f':1}}"),
+                createIndexWrite("created", "{}"));
+
+        assertThat(home.write(
+                        withCondition(createDelete("updated"), row),
+                        withCondition(createDelete("created"), row),
+                        withCondition(createDelete("loaded"), row),
+                        withCondition(createDelete("loaded"), row),
+                        createIndexWrite("loaded", "{}"),
+                        withCondition(createDelete("loaded"), row)))
+                .map(result -> result.getHttpStatus() + " " + result.outcome())
+                .containsExactly("409 FAILED", "409 FAILED", "200 DELETED", "200 NOOP", "201 CREATED", "409 FAILED");
+    }
+
+    @Test
+    void trustsNoExternalVersionFromBeforeTheUpgrade() {
+        SimulatedHome home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
+        home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
+        WriteCondition tenth = new WriteCondition(VersionType.EXTERNAL, 10L, null, null);
+        WriteCondition eleventh = new WriteCondition(VersionType.EXTERNAL, 11L, null, null);
+        home.write(
+                withCondition(createIndexWrite("viewed", "{}"), tenth),
+                createUpdate("viewed", "{'doc':{'views':1}}"),
+                createDelete("relisted"));
+        TestTopology.TOPOLOGY
+                .nodes()
+                .forEach(node ->
+                        home.getMemberVersions().observeBuildNumber(node.name(), ClusterVersion.LATEST.getNumber()));
+        home.changeLeader();
+
+        assertThat(home.write(
+                        withCondition(createDelete("viewed"), eleventh),
+                        createIndexWrite("viewed", "{}"),
+                        createDelete("relisted"),
+                        createIndexWrite("relisted", "{}"),
+                        withCondition(createIndexWrite("new", "{}"), eleventh),
+                        withCondition(createDelete("new"), eleventh)))
+                .map(WriteResult::getHttpStatus)
+                .containsExactly(200, 410, 404, 201, 201, 409);
+    }
+
+    private static WriteOperation createDelete(String id) {
+        return new WriteOperation(WriteOperation.Type.DELETE, INDEX_NAME, id, new byte[0], null);
+    }
+
     private static Map<Long, Document> collectDocuments(List<LogRecord> records) {
         return records.stream()
                 .filter(DocumentRecord.class::isInstance)
@@ -168,7 +241,7 @@ class WriteRulesTest {
         WriteCondition external = new WriteCondition(
                 random.nextBoolean() ? VersionType.EXTERNAL : VersionType.EXTERNAL_GTE,
                 Math.max(
-                        1,
+                        0,
                         (random.nextBoolean()
                                         ? known.version()
                                         : known.externalVersion().value())
@@ -177,7 +250,7 @@ class WriteRulesTest {
                 null,
                 null);
         WriteOperation delete = new WriteOperation(WriteOperation.Type.DELETE, INDEX_NAME, id, new byte[0], null);
-        return switch (random.nextInt(20)) {
+        return switch (random.nextInt(23)) {
             case 0 -> delete;
             case 1 -> withCondition(delete, random.nextBoolean() ? ifSeqNo : external);
             case 2, 3, 4 -> new WriteOperation(WriteOperation.Type.CREATE, INDEX_NAME, id, encodeJson(fields), null);
@@ -188,46 +261,78 @@ class WriteRulesTest {
             case 13 -> createUpdate(id, "{'doc':" + fields + ",'upsert':{'new':true}}");
             case 14 -> createUpdate(id, "{'doc':" + fields + ",'detect_noop':false}");
             case 15 -> withCondition(createUpdate(id, "{'doc':" + fields + "}"), ifSeqNo);
+            case 16 -> withCondition(delete, external);
+            case 17, 18 ->
+                withCondition(
+                        createUpdate(id, "{'doc':" + fields + (random.nextBoolean() ? ",'doc_as_upsert':true}" : "}")),
+                        external);
             default -> createUpdate(id, "{'doc':" + fields + "}");
         };
     }
 
-    private static ExternalVersion predictExternalVersion(WriteOperation operation, Document current) {
+    private static ExternalVersion predictExternalVersion(
+            WriteOperation operation, Document current, ClusterVersion clusterVersion) {
         if (operation.condition() != null && operation.condition().version() != null) {
             return ExternalVersion.ofLastWrite(operation.condition().version());
         }
         ExternalVersion last = current == null ? ExternalVersion.NONE : current.externalVersion();
-        return last.origin() == Origin.LAST_WRITE
+        return last.origin() == Origin.LAST_WRITE && findColumn(current, clusterVersion) != VERSIONED_TOMBSTONE_COLUMN
                 ? new ExternalVersion(
                         last.value(), current.source() == null ? Origin.EARLIER_DELETE : Origin.EARLIER_PUT)
                 : last;
     }
 
-    private static Expected predictResult(WriteOperation operation, Document current, AllowRecreate allowRecreate) {
+    private static int findColumn(Document current, ClusterVersion clusterVersion) {
+        ExternalVersion last = current.externalVersion();
+        if (current.source() == null) {
+            return last.origin() == Origin.LAST_WRITE && clusterVersion.isAtLeast(ClusterVersion.V0_5)
+                    ? VERSIONED_TOMBSTONE_COLUMN
+                    : 5;
+        }
+        return switch (last.origin()) {
+            case LAST_WRITE -> 0;
+            case EARLIER_PUT -> 1;
+            case EARLIER_DELETE -> last.equals(ExternalVersion.NONE) ? 3 : 2;
+        };
+    }
+
+    private static String findRow(WriteOperation.Type type, WriteCondition condition, long lastVersion) {
+        String action = type == WriteOperation.Type.DELETE ? " delete" : " put";
+        if (condition.version() == null) {
+            return "unversioned" + action;
+        }
+        if (condition.version() != lastVersion) {
+            return condition.version() < lastVersion ? "lower" : "higher";
+        }
+        return (condition.versionType() == VersionType.EXTERNAL ? "equal external" : "equal external_gte") + action;
+    }
+
+    private static Expected predictResult(
+            WriteOperation operation, Document current, AllowRecreate allowRecreate, ClusterVersion clusterVersion) {
         WriteCondition condition = operation.condition() == null ? WriteCondition.NONE : operation.condition();
+        if (operation.type() == WriteOperation.Type.UPDATE && condition.versionType() == VersionType.EXTERNAL_GTE) {
+            return Expected.ofUnsaved(400);
+        }
         boolean live = current != null && current.source() != null;
         boolean deleted = current != null && !live;
         boolean external = condition.version() != null;
-        long currentVersion = current == null ? 0 : current.version();
-        long version = currentVersion + 1;
-        boolean versionConflict = false;
-        if (external) {
-            ExternalVersion last = current == null ? ExternalVersion.NONE : current.externalVersion();
-            boolean gte = condition.versionType() == VersionType.EXTERNAL_GTE;
-            boolean delete = operation.type() == WriteOperation.Type.DELETE;
-            boolean equalAllowed = switch (last.origin()) {
-                case LAST_WRITE -> gte && (delete || live);
-                case EARLIER_PUT -> gte && delete;
-                case EARLIER_DELETE -> delete && (gte || live);
-            };
-            versionConflict = condition.version() < last.value() + (equalAllowed ? 0 : 1);
-            version = last.isImpliedBy(condition.version()) ? currentVersion : Math.max(version, condition.version());
+        long version = external ? condition.version() : 1;
+        String cell = "yes";
+        if (current != null) {
+            ExternalVersion last = current.externalVersion();
+            cell = VERSION_TABLE
+                    .get(findRow(operation.type(), condition, last.value()))
+                    .get(findColumn(current, clusterVersion));
+            version = external && last.isImpliedBy(version)
+                    ? current.version()
+                    : Math.max(version, current.version() + 1);
+        }
+        if (cell.equals("409")) {
+            return Expected.ofUnsaved(409);
         }
         boolean seqNoConflict = condition.ifSeqNo() != null && !(live && current.seqNo() == condition.ifSeqNo());
         if (operation.type() == WriteOperation.Type.DELETE) {
-            return versionConflict || seqNoConflict
-                    ? Expected.ofUnsaved(409)
-                    : new Expected(live ? 200 : 404, version, null);
+            return seqNoConflict ? Expected.ofUnsaved(409) : new Expected(live ? 200 : 404, version, null);
         }
         ObjectNode body = parseObject(operation.body());
         boolean update = operation.type() == WriteOperation.Type.UPDATE;
@@ -235,15 +340,12 @@ class WriteRulesTest {
         if (update && !live && !body.has("upsert") && !body.has("doc_as_upsert")) {
             return Expected.ofUnsaved(404);
         }
-        if (deleted && versionConflict) {
-            return Expected.ofUnsaved(409);
-        }
-        if (deleted
-                && allowRecreate != AllowRecreate.ALWAYS
-                && !(allowRecreate == AllowRecreate.TRUE && (create || external))) {
+        boolean settingRecreates =
+                allowRecreate == AllowRecreate.ALWAYS || (allowRecreate == AllowRecreate.TRUE && (create || external));
+        if (cell.equals("410") || (deleted && !settingRecreates)) {
             return Expected.ofUnsaved(410);
         }
-        if (versionConflict || seqNoConflict || (create && live)) {
+        if (seqNoConflict || (create && live)) {
             return Expected.ofUnsaved(409);
         }
         if (!update) {
@@ -253,7 +355,7 @@ class WriteRulesTest {
             return new Expected(201, version, (ObjectNode) body.get(body.has("upsert") ? "upsert" : "doc"));
         }
         ObjectNode merged = current.source().deepCopy().setAll((ObjectNode) body.get("doc"));
-        return merged.equals(current.source()) && !body.has("detect_noop")
+        return merged.equals(current.source()) && !body.has("detect_noop") && !external
                 ? Expected.ofUnsaved(200)
                 : new Expected(200, version, merged);
     }

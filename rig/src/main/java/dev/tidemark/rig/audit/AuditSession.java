@@ -57,7 +57,7 @@ final class AuditSession implements AutoCloseable {
             gateways.add(connectGateway(url, client.openTarget(url)));
         }
         clusterVersion = fetchClusterVersion(client.openTarget(urls));
-        workload = new Workload(options.seed, clusterVersion);
+        workload = new Workload(options.seed, clusterVersion, options.allowRecreate);
         admin = new IndexAdmin(recorder, gateways, index, options.allowRecreate, options.seed + 1);
         traffic = new Traffic(
                 workload,

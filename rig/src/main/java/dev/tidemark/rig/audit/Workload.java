@@ -30,6 +30,7 @@ final class Workload {
     }
 
     private final ClusterVersion clusterVersion;
+    private final boolean sendsVersionedDeletes;
     private final SplittableRandom random;
     private final Map<Integer, Document> documents = new HashMap<>();
     private final int[] writtenGroups = new int[RECENT_GROUP_COUNT];
@@ -37,8 +38,10 @@ final class Workload {
     private long lastToken;
     private long acknowledgedSeqNo;
 
-    Workload(long seed, ClusterVersion clusterVersion) {
+    Workload(long seed, ClusterVersion clusterVersion, boolean allowRecreate) {
         this.clusterVersion = clusterVersion;
+        // An upgrade to cluster version 0.5 during the audit changes the result of a create after such a delete.
+        sendsVersionedDeletes = !allowRecreate || clusterVersion.isAtLeast(ClusterVersion.V0_5);
         random = new SplittableRandom(seed);
     }
 
@@ -108,12 +111,12 @@ final class Workload {
     }
 
     /**
-     * A cluster of version 0.3 may be upgraded during the audit. The rules of both versions agree on external versions that
+     * A cluster before version 0.5 may be upgraded during the audit. The rules of all versions agree on external versions that
      * are far apart, and never equal a saved one.
      */
     private long chooseExternalVersion(Document document) {
         int offset = random.nextInt(-1, 4);
-        if (!clusterVersion.isAtLeast(ClusterVersion.V0_4)) {
+        if (!clusterVersion.isAtLeast(ClusterVersion.V0_5)) {
             boolean outdated = offset <= 0 && document.externalVersion > 0;
             return outdated ? document.externalVersion - 1 : lastToken * SPARSE_VERSION_STEP;
         }
@@ -138,7 +141,7 @@ final class Workload {
             default ->
                 switch (random.nextInt(3)) {
                     case 0 -> Kind.DELETE;
-                    case 1 -> Kind.DELETE_EXTERNAL;
+                    case 1 -> sendsVersionedDeletes ? Kind.DELETE_EXTERNAL : Kind.DELETE;
                     default -> Kind.DELETE_IF_SEQ_NO;
                 };
         };

@@ -44,7 +44,9 @@ record WriteRules(boolean allowRecreate, ClusterVersion clusterVersion) {
     private int findRefusal(State current, Operation operation) {
         DocumentState state = current.document();
         Kind kind = operation.kind();
-        boolean equalAllowed = kind.isDelete() && state.live() && current.externalVersionOfDelete();
+        boolean keepsVersionedDeletes = clusterVersion.isAtLeast(ClusterVersion.V0_5);
+        boolean equalAllowed =
+                !keepsVersionedDeletes && kind.isDelete() && state.live() && current.externalVersionOfDelete();
         if (kind.hasExternalVersion() && operation.condition() < current.externalVersion() + (equalAllowed ? 0 : 1)) {
             return 409;
         }
@@ -52,7 +54,8 @@ record WriteRules(boolean allowRecreate, ClusterVersion clusterVersion) {
             return 404;
         }
         boolean deleted = !state.live() && state.version() > 0;
-        boolean recreates = allowRecreate && (kind == Kind.CREATE || kind == Kind.INDEX_EXTERNAL);
+        boolean needsVersion = keepsVersionedDeletes && current.externalVersionOfDelete();
+        boolean recreates = allowRecreate && ((kind == Kind.CREATE && !needsVersion) || kind == Kind.INDEX_EXTERNAL);
         if (deleted && !kind.isDelete() && !recreates) {
             return 410;
         }

@@ -3,6 +3,7 @@ package dev.tidemark.rig.audit;
 import static dev.tidemark.rig.audit.DocumentState.ABSENT;
 import static dev.tidemark.rig.audit.Operation.Kind.CREATE;
 import static dev.tidemark.rig.audit.Operation.Kind.DELETE;
+import static dev.tidemark.rig.audit.Operation.Kind.DELETE_EXTERNAL;
 import static dev.tidemark.rig.audit.Operation.Kind.INDEX;
 import static dev.tidemark.rig.audit.Operation.Kind.INDEX_EXTERNAL;
 import static dev.tidemark.rig.audit.Operation.Kind.INDEX_IF_SEQ_NO;
@@ -193,6 +194,17 @@ class HistoryTest {
                                 .addGet(30, ABSENT)
                                 .addWrite(CREATE, 0, 201, 40, 4)
                                 .addGet(40, new DocumentState(true, 4, 40, 4, 4, 0))),
+                createCase(
+                        "create after a versioned delete refused",
+                        s -> s.enableRecreate()
+                                .addWrite(DELETE_EXTERNAL, 9, 200, 30, 9)
+                                .addUnsaved(CREATE, 410)),
+                createCase(
+                        "create after a versioned delete saved",
+                        s -> s.enableRecreate()
+                                .addWrite(DELETE_EXTERNAL, 9, 200, 30, 9)
+                                .addWrite(CREATE, 0, 201, 40, 10),
+                        linearizable),
                 createCase(
                         "refusal before its cause was sent",
                         s -> s.addUnsaved(INDEX, 410).addWrite(DELETE, 0, 200, 30, 3),
