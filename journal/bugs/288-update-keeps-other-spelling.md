@@ -27,5 +27,24 @@ replaces, and move each new value to the stored key. [The rules](../../docs/writ
 - Letting every value replace the longer keys below it. In an unmapped object whose keys are host names, an update of `example.com` would delete `example.com.au`. At first a null still did ([341](341-null-erases-longer-key.md)).
 - Letting the last of two spellings in one patch win. `doc_as_upsert` would give a new document both values and an existing one only the last.
 
-**What remains.** A document that an earlier release gave both values keeps them until that path is written again: nothing tells them from two values that were indexed on purpose.
+## Unmapped paths
+
+**Found by** an independent model tester of writes, after [341](341-null-erases-longer-key.md) had made a null keep the longer keys of an unmapped path.
+
+**How it showed.** `{"sale":null}` got 200 and kept `"sale.state"`, which searches matched through a template's copy, or after a rebuild. In a replay, `{"sale.buyer":"anna"}` landed beside the stored null, and the replayed null did not clear it.
+
+**Fix.** `UnmappedPrefixes` keeps an update from guessing. A null or an array without scalars gets 400 if a stored value would remain under a longer key. The keys count as independent if the patch has both, if the shorter one
+has a scalar or is already cleared, or if the dot is between two digits, as in the manual's example. Conversely, a top-level dotted key moves into a stored null at its prefix, and a dotted key within an object gets 400 there.
+
+**Rejected.**
+
+- Counting a path that a template copies as mapped. Most templates copy every path, so 341 would return.
+- A 400 for every dotted key beside a stored null. Setting `sale.buyer` after `sale` was cleared is plain use, and in a replay the 400 would drop the update's other fields.
+- Moving every dotted key into the null. `example.com.au` would become a member of `example.com`, and the next value of that would erase it.
+
+**Cost.** Two kinds of update that got 200 now get 400, with the remedy in the reason.
+
+**Tests.** `DottedPathResolverTest.refusesToPutAClearedPathBesideAValueThatMayBeBelowIt`, `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay`, `UpdateShortcutTest`.
+
+**What remains.** A document that an earlier release gave both values, or a null beside a longer key, keeps them until those keys are written again: nothing tells them from values that were indexed on purpose.
 The property test found that a patch with both a null and an empty object for one path can report `updated` when it is repeated, though no value changes.

@@ -13,5 +13,5 @@ An empty array or an array of objects did the same, as did host names and versio
 
 **Rejected.** Keeping the longer key only beside a stored scalar at the shorter one. A repeated update, or one for a size that was never stored, would still erase it.
 
-**Cost.** `{"sale":null}` does not clear an unmapped `"sale.state"`, as in 0.3.0, even if a template copies that value or a later rebuild maps it. `{"sale.state":null}` clears it.
+**Cost.** `{"sale":null}` does not clear an unmapped `"sale.state"`, so it [gets 400](288-update-keeps-other-spelling.md#unmapped-paths). `{"sale.state":null}` clears it.
 Nothing tells the two meanings apart, and a kept value can still be removed, while an erased one cannot be recovered.

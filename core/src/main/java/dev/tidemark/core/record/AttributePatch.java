@@ -17,7 +17,7 @@ public record AttributePatch(List<AttributeValue> values) {
     public static final AttributePatch EMPTY = new AttributePatch(List.of());
 
     /** Bounds the size of a patch, which every later update of its document repeats. */
-    private static final int MAX_FIELD_NAME_LENGTH = 128;
+    static final int MAX_FIELD_NAME_LENGTH = 128;
 
     public AttributePatch {
         values = List.copyOf(values);
@@ -57,9 +57,12 @@ public record AttributePatch(List<AttributeValue> values) {
             }
             oldOffset = scanner.getValueEnd();
             newOffset = ScalarScanner.findScalarEnd(newSource, newStart);
-            String fieldName = scanner.buildPath();
+            String fieldName = scanner.findPath();
+            if (fieldName == null) {
+                return null;
+            }
             int keyDotMask = fieldName.indexOf('.') < 0 ? 0 : scanner.computeKeyDotMask();
-            if (values.size() == MAX_FIELD_COUNT || keyDotMask < 0 || fieldName.length() > MAX_FIELD_NAME_LENGTH) {
+            if (values.size() == MAX_FIELD_COUNT || keyDotMask < 0) {
                 return null;
             }
             values.add(new AttributeValue(
@@ -83,7 +86,7 @@ public record AttributePatch(List<AttributeValue> values) {
         }
         ScalarScanner scanner = new ScalarScanner(source, 0, source.length);
         while (scanner.advanceValue()) {
-            String path = scanner.buildPath();
+            String path = scanner.findPath();
             for (AttributeValue value : values) {
                 if (value.valueIndex() != scanner.getValueIndex()
                         && value.fieldName().equals(path)) {

@@ -1,7 +1,10 @@
 package dev.tidemark.core.record;
 
 import dev.tidemark.core.JsonStrings;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Iterates over the scalar values of a well-formed JSON object, in the order of their bytes. */
 final class ScalarScanner {
@@ -13,6 +16,10 @@ final class ScalarScanner {
     /** For each open object, the offset of its current key. {@link #ARRAY} for an open array. */
     private int[] keyOffsets = new int[4];
 
+    /** For the first {@link #knownPathCount} of {@link #keyOffsets}, the result of {@link #findPath} at that level. */
+    private final List<@Nullable String> paths = new ArrayList<>();
+
+    private int knownPathCount;
     private int depth;
     private int valueIndex = -1;
     private int valueStart;
@@ -40,6 +47,7 @@ final class ScalarScanner {
                     return true;
                 }
                 keyOffsets[depth - 1] = position;
+                knownPathCount = Math.min(knownPathCount, depth - 1);
                 expectsKey = false;
                 position = scalarEnd;
                 continue;
@@ -52,7 +60,7 @@ final class ScalarScanner {
                     expectsKey = token == '{';
                     keyOffsets[depth++] = expectsKey ? position : ARRAY;
                 }
-                case '}', ']' -> depth--;
+                case '}', ']' -> knownPathCount = Math.min(knownPathCount, --depth);
                 case ',' -> expectsKey = keyOffsets[depth - 1] != ARRAY;
                 default -> {}
             }
@@ -82,15 +90,18 @@ final class ScalarScanner {
         return false;
     }
 
-    /** Returns the dotted path of the current value. */
-    String buildPath() {
-        String path = decodeKey(keyOffsets[0]);
-        for (int level = 1; level < depth; level++) {
-            if (keyOffsets[level] != ARRAY) {
-                path = path + "." + decodeKey(keyOffsets[level]);
+    /** Returns the dotted path of the current value, or null if it exceeds {@link AttributePatch#MAX_FIELD_NAME_LENGTH}. Decodes each key once. */
+    @Nullable
+    String findPath() {
+        paths.subList(knownPathCount, paths.size()).clear();
+        for (; knownPathCount < depth; knownPathCount++) {
+            String path = knownPathCount == 0 ? decodeKey(keyOffsets[0]) : paths.getLast();
+            if (knownPathCount > 0 && path != null && keyOffsets[knownPathCount] != ARRAY) {
+                path = path + "." + decodeKey(keyOffsets[knownPathCount]);
             }
+            paths.add(path == null || path.length() > AttributePatch.MAX_FIELD_NAME_LENGTH ? null : path);
         }
-        return path;
+        return paths.get(depth - 1);
     }
 
     /** Returns the {@link AttributeValue#keyDotMask} of the current value, which is outside any array, or -1 if its path has over 31 dots. */

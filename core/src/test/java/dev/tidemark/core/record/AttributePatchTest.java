@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -54,6 +55,18 @@ class AttributePatchTest {
                 .isNull();
         assertThat(AttributePatch.derivePatch(createSource(1, "1"), createSource(1, "2".repeat(65))))
                 .isNull();
+    }
+
+    /** Building the path of each number would copy about a terabyte. */
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void derivesAPatchBesideManyValuesWithLongPaths() {
+        String source = "{'stats':{'views':%d},'details':" + ("{'" + "k".repeat(10_000) + "':").repeat(40) + "["
+                + "0,".repeat(200_000) + "0]" + "}".repeat(41);
+
+        assertThat(AttributePatch.derivePatch(encodeJson(source.formatted(1)), encodeJson(source.formatted(2)))
+                        .values())
+                .hasToString("[stats.views[0]=2]");
     }
 
     @Property(tries = 200)

@@ -2,6 +2,7 @@ package dev.tidemark.home.write;
 
 import dev.tidemark.core.record.AttributePatch;
 import dev.tidemark.core.record.AttributeValue;
+import dev.tidemark.home.write.JsonMembers.Member;
 import dev.tidemark.home.write.UpdateScript.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,11 +57,12 @@ record AttributeEdit(List<Statement> statements, boolean detectsEqualValues) {
         for (Statement statement : statements) {
             int fieldIndex = findFieldIndex(values, statement);
             AttributeValue stored = values.get(fieldIndex);
-            byte[] literal = statement.computeLiteral(JsonMembers.wrapRoot(stored.literal()), index);
+            Member storedValue = JsonMembers.wrapRoot(stored.literal());
+            byte[] literal = statement.computeLiteral(storedValue, index);
             if (literal.length > MAX_LITERAL_BYTES) {
                 return null;
             }
-            changed = changed || !SourceMerger.haveEqualValues(stored.literal(), literal);
+            changed = changed || !SourceMerger.haveEqualValues(storedValue, JsonMembers.wrapRoot(literal));
             values.set(fieldIndex, new AttributeValue(stored.fieldName(), stored.valueIndex(), literal));
         }
         return new Result(new AttributePatch(values), changed);

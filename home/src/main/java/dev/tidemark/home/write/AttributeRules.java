@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Recognizes the attribute updates of one index.
  *
  * @param generations the fields of each generation that any region serves, builds or retains
+ * @param currentGeneration those of the only definition under which a write by query is valid
  */
-record AttributeRules(List<AttributeFields> generations, long maxDocumentBytes) {
+record AttributeRules(List<AttributeFields> generations, AttributeFields currentGeneration, long maxDocumentBytes) {
     /** Returns the state after replacing the source of {@code current} with {@code source}, or null if that needs a put. */
     @Nullable
     AttributeState findNextState(DocumentState current, byte[] source) {
@@ -35,9 +36,9 @@ record AttributeRules(List<AttributeFields> generations, long maxDocumentBytes) 
                 : null;
     }
 
-    /** Returns whether {@code fieldName} is an attribute in any generation. */
+    /** Returns whether {@code fieldName} is an attribute in the current generation, so that a query of it reads the value under no other name. */
     boolean isAttribute(String fieldName) {
-        return generations.stream().anyMatch(fields -> fields.isAttribute(fieldName));
+        return currentGeneration.isAttribute(fieldName);
     }
 
     /**

@@ -18,7 +18,7 @@ final class DottedPathResolver {
      *
      * @param replaced whether the patch has a value for a prefix of the member's path
      */
-    private record Cursor(MergedMember member, int offset, boolean replaced) {
+    record Cursor(MergedMember member, int offset, boolean replaced) {
         boolean isAtEnd() {
             return offset > member.getName().length();
         }
@@ -29,6 +29,8 @@ final class DottedPathResolver {
 
     /** Replaces recursion, because no limit on nesting applies to the dots in a key. */
     private final Queue<PathGroup> pendingGroups = new ArrayDeque<>();
+
+    private final UnmappedPrefixes unmappedPrefixes = new UnmappedPrefixes();
 
     private DottedPathResolver() {}
 
@@ -41,8 +43,9 @@ final class DottedPathResolver {
         resolver.enqueueGroups(rootPath, cursors);
         while (!resolver.pendingGroups.isEmpty()) {
             PathGroup group = resolver.pendingGroups.remove();
-            resolver.enqueueGroups(group.path(), resolveGroup(group));
+            resolver.enqueueGroups(group.path(), resolver.resolveGroup(group));
         }
+        resolver.unmappedPrefixes.checkClearedPaths();
         ByteArrayBuilder output = new ByteArrayBuilder(merged.length);
         root.writeValue(output);
         return output.toByteArray();
@@ -72,7 +75,7 @@ final class DottedPathResolver {
     }
 
     /** Applies the patch at the path of {@code group}, and returns the cursors below that path. */
-    private static List<Cursor> resolveGroup(PathGroup group) {
+    private List<Cursor> resolveGroup(PathGroup group) {
         List<Cursor> longerKeys = new ArrayList<>();
         List<MergedMember> storedValues = new ArrayList<>();
         List<MergedMember> patchValues = new ArrayList<>();
@@ -90,9 +93,16 @@ final class DottedPathResolver {
             }
         }
 
+        boolean mapped = group.path().getKind() != MappedPath.Kind.UNMAPPED;
+        if (!mapped && !longerKeys.isEmpty()) {
+            if (!patchValues.isEmpty()) {
+                unmappedPrefixes.recordReplacement(storedValues, patchValues, longerKeys);
+            } else if (patchObjects.isEmpty() && UnmappedPrefixes.fillClearedPath(storedValues, longerKeys)) {
+                return List.of();
+            }
+        }
         List<Cursor> descendants = new ArrayList<>();
-        // Without a mapping, keys such as "9" and "9.5" may be independent.
-        boolean replacesLongerKeys = !patchValues.isEmpty() && group.path().getKind() != MappedPath.Kind.UNMAPPED;
+        boolean replacesLongerKeys = !patchValues.isEmpty() && mapped;
         for (Cursor cursor : longerKeys) {
             descendants.add(new Cursor(cursor.member(), cursor.offset(), cursor.replaced() || replacesLongerKeys));
         }
@@ -113,6 +123,10 @@ final class DottedPathResolver {
             }
             for (MergedMember stored : storedValues) {
                 if (!stored.isObject() && !patchObjects.isEmpty()) {
+                    GeoPointPatch.checkPartialPoint(
+                            group.path(),
+                            stored.getStoredValue(),
+                            patchObjects.getFirst().member().getPatchValue());
                     stored.removeMember();
                 } else {
                     addChildCursors(stored, false, descendants);

@@ -3,6 +3,7 @@ package dev.tidemark.home.write;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.home.write.JsonMembers.Member;
 import dev.tidemark.mapping.GeoPoint;
+import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** The exceptions to the merge of objects where a path is mapped as a geo point. They depend on keys alone, not on their values. */
@@ -16,7 +17,7 @@ final class GeoPointPatch {
     }
 
     /**
-     * Throws status 400 if {@code patch}, which is no complete point, is a part of another notation than that of {@code stored}.
+     * Throws status 400 unless {@code patch}, which is no complete point, changes only keys that the point {@code stored} has.
      * Under {@code ignore_malformed}, validation would accept the result, and the document would lose its point.
      */
     static void checkPartialPoint(MappedPath path, Member stored, Member patch) {
@@ -25,24 +26,23 @@ final class GeoPointPatch {
                 || (stored.isObject() && !isCompletePoint(path, stored))) {
             return;
         }
-        checkKeys(path, listKeys(stored), patch, "is not an object with that key");
+        Set<String> newKeys = new LinkedHashSet<>(listKeys(patch));
+        newKeys.removeAll(listKeys(stored));
+        if (!stored.isObject() || !newKeys.isEmpty()) {
+            throw createFailure(path, newKeys, "is not an object with those keys");
+        }
     }
 
-    /** Throws status 400 if {@code patch} is a part of a point. Nothing merges into a stored point within an array. */
+    /** Throws status 400 for {@code patch}, which is no complete point. Nothing merges into a stored point within an array. */
     static void checkPartialPointInArray(MappedPath path, Member patch) {
         if (path.getKind() == MappedPath.Kind.GEO_POINT) {
-            checkKeys(path, Set.of(), patch, "is in an array");
+            throw createFailure(path, listKeys(patch), "is in an array");
         }
     }
 
-    private static void checkKeys(MappedPath path, Set<String> mergeableKeys, Member patch, String reason) {
-        for (String key : listKeys(patch)) {
-            if (!mergeableKeys.contains(key)
-                    && GeoPoint.OBJECT_NOTATIONS.stream().anyMatch(keys -> keys.contains(key))) {
-                throw ApiException.illegalArgument("cannot update only [" + key + "] of the geo point ["
-                        + path.getName() + "], because the stored value " + reason + "; send the whole point");
-            }
-        }
+    private static ApiException createFailure(MappedPath path, Set<String> keys, String reason) {
+        return ApiException.illegalArgument("cannot update only " + keys + " of the geo point [" + path.getName()
+                + "], because the stored value " + reason + "; send the whole point");
     }
 
     private static Set<String> listKeys(Member value) {

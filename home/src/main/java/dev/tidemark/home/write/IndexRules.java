@@ -11,8 +11,8 @@ import dev.tidemark.core.record.AttributeValue;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.mapping.AnalysisBudget;
 import dev.tidemark.mapping.DeletedIdPolicy;
-import dev.tidemark.mapping.NumericMapping;
 import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.SourceMappings;
 import dev.tidemark.mapping.StrictWaiver;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -33,6 +33,9 @@ final class IndexRules {
     private static final List<String> QUOTING_ERROR_TYPES =
             List.of("mapper_parsing_exception", Schema.STRICT_ERROR_TYPE);
 
+    /** A script merges the source once per statement, and every other write waits for the threads of the sequencer. */
+    private static final long MAX_QUICK_REPEATED_BYTES = 256 << 10;
+
     private final long indexId;
     private final WrittenPaths writtenPaths;
     private final DeletedIdPolicy deletedIdPolicy;
@@ -43,6 +46,7 @@ final class IndexRules {
     private final long maxDocumentBytes;
     private final int maxNestingDepth;
     private final boolean hidesFields;
+    private final boolean hasIndependentMembers;
 
     IndexRules(IndexMetadata index, Settings settings) {
         indexId = index.id();
@@ -55,9 +59,12 @@ final class IndexRules {
                 .distinct()
                 .toList();
         rootPath = MappedPath.createRoot(rules.stream().map(SchemaRule::schema).toList());
+        hasIndependentMembers = rootPath.getGenerations().stream().allMatch(SourceMappings::hasIndependentMembers);
         maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
         attributeRules = new AttributeRules(
-                rules.stream().map(rule -> rule.schema().getAttributeFields()).toList(), maxDocumentBytes);
+                rules.stream().map(rule -> rule.schema().getAttributeFields()).toList(),
+                Schema.of(index.getCurrentGeneration().layout()).getAttributeFields(),
+                maxDocumentBytes);
         newestGenerationSeqNo = index.generations().stream()
                 .mapToLong(Generation::beginSeqNo)
                 .max()
@@ -91,13 +98,30 @@ final class IndexRules {
         return SourceMerger.mergeSource(source, patch, rootPath);
     }
 
-    /** Throws an {@link IllegalArgumentException} if a generation maps {@code fieldName} to a type that cannot hold {@code number}. */
-    void checkNumber(String fieldName, String number) {
-        for (SchemaRule rule : rules) {
-            if (rule.schema().findMapping(fieldName) instanceof NumericMapping field) {
-                var _ = field.parseValue(number);
-            }
+    /** Returns the result of {@code edit}, which is that of the body {@code updateBody}. See {@link SourceEdit#applyTo}. */
+    SourceMerger.Merged applyEdit(SourceEdit edit, byte[] updateBody, byte[] source, SourceChecks checks) {
+        if (edit.countRepeatedBytes(source.length) <= MAX_QUICK_REPEATED_BYTES) {
+            return edit.applyTo(source, this);
         }
+        return checks.runExpensiveEdit(
+                new SourceChecks.EditKey(rules, ByteBuffer.wrap(updateBody), ByteBuffer.wrap(source)),
+                () -> edit.applyTo(source, this));
+    }
+
+    /** See {@link IncrementCheck#checkResult}. */
+    void checkIncrement(UpdateScript.Statement statement, byte[] stored, String result) {
+        for (SourceMappings generation : rootPath.getGenerations()) {
+            IncrementCheck.checkResult(generation, statement, stored, result);
+        }
+    }
+
+    /** Returns whether any generation omits a scalar at {@code path} from the sources that it returns. */
+    boolean hidesPath(String path) {
+        return hidesFields && rootPath.getGenerations().stream().anyMatch(generation -> generation.hidesPath(path));
+    }
+
+    boolean hidesFields() {
+        return hidesFields;
     }
 
     boolean exceedsMaxLength(byte[] source) {
@@ -128,9 +152,10 @@ final class IndexRules {
             String id, SourceMerger.Merged merged, SourceEdit edit, DocumentState base, SourceChecks checks) {
         checkLength(id, merged.source());
         byte[] patch = edit.buildSuppliedValues();
-        // A source that is newer than every generation has passed all of them, and a top-level member is valid or not
-        // by itself. A member that was merged depends on both sides.
-        byte[] changedMembers = base.seqNo() <= newestGenerationSeqNo || merged.nested() ? merged.source() : patch;
+        // A source that is newer than every generation has passed all of them. A member that was merged depends on both
+        // sides.
+        boolean validatesOnlyPatch = hasIndependentMembers && base.seqNo() > newestGenerationSeqNo && !merged.nested();
+        byte[] changedMembers = validatesOnlyPatch ? patch : merged.source();
         Update update = new Update(new BytesRef(Objects.requireNonNull(base.source())), new BytesRef(patch));
         try {
             return validateMembers(id, merged.source(), changedMembers, update, checks);

@@ -33,6 +33,14 @@ final class JsonMembers {
             return json[valueStart] == '"';
         }
 
+        /** Returns the members of an object, the elements of an array, or nothing for a scalar. */
+        List<Member> listChildren() {
+            if (isObject()) {
+                return splitObject(json, valueStart);
+            }
+            return isArray() ? splitArray(json, valueStart) : List.of();
+        }
+
         String decodeString() {
             return JsonStrings.decodeString(json, valueStart, end);
         }

@@ -3,6 +3,7 @@ package dev.tidemark.home.write;
 import dev.tidemark.mapping.GeoPointMapping;
 import dev.tidemark.mapping.Mapping;
 import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.SourceMappings;
 import java.util.List;
 
 /** A path in a source, and what the generations in use map it as. Immutable. */
@@ -17,18 +18,22 @@ final class MappedPath {
 
     static final MappedPath UNMAPPED = new MappedPath(List.of(), "", Kind.UNMAPPED);
 
-    private final List<Schema> schemas;
+    private final List<SourceMappings> generations;
     private final String childPrefix;
     private final Kind kind;
 
-    private MappedPath(List<Schema> schemas, String childPrefix, Kind kind) {
-        this.schemas = schemas;
+    private MappedPath(List<SourceMappings> generations, String childPrefix, Kind kind) {
+        this.generations = generations;
         this.childPrefix = childPrefix;
         this.kind = kind;
     }
 
     static MappedPath createRoot(List<Schema> schemas) {
-        return new MappedPath(schemas, "", Kind.MAPPED);
+        return new MappedPath(schemas.stream().map(SourceMappings::new).toList(), "", Kind.MAPPED);
+    }
+
+    List<SourceMappings> getGenerations() {
+        return generations;
     }
 
     Kind getKind() {
@@ -44,12 +49,12 @@ final class MappedPath {
     MappedPath resolveChild(String name) {
         String path = childPrefix + name;
         Kind childKind = Kind.UNMAPPED;
-        for (Schema schema : schemas) {
-            Mapping mapping = schema.findMapping(path);
-            if (mapping != null && childKind != Kind.GEO_POINT && schema.readsPath(path)) {
+        for (SourceMappings generation : generations) {
+            Mapping mapping = generation.findMapping(path);
+            if (mapping != null && childKind != Kind.GEO_POINT) {
                 childKind = mapping instanceof GeoPointMapping ? Kind.GEO_POINT : Kind.MAPPED;
             }
         }
-        return childKind == Kind.UNMAPPED ? UNMAPPED : new MappedPath(schemas, path + ".", childKind);
+        return childKind == Kind.UNMAPPED ? UNMAPPED : new MappedPath(generations, path + ".", childKind);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.home.write;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.home.write.JsonMembers.Member;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +17,14 @@ final class MergedMember {
     private final @Nullable Member stored;
     private final @Nullable Member patched;
     private final boolean inArray;
+    private final int depth;
     private @Nullable List<MergedMember> children;
     private Member value;
     private boolean removed;
 
     /** {@code stored} and {@code patched} are the members that the same keys select in the old source and in the patch. */
-    private MergedMember(Member member, @Nullable Member stored, @Nullable Member patched, boolean inArray) {
+    private MergedMember(Member member, @Nullable Member stored, @Nullable Member patched, boolean inArray, int depth) {
+        this.depth = depth;
         this.member = member;
         this.stored = stored;
         this.patched = patched;
@@ -31,7 +34,7 @@ final class MergedMember {
 
     static MergedMember createRoot(byte[] merged, byte[] source, byte[] patch) {
         return new MergedMember(
-                JsonMembers.wrapRoot(merged), JsonMembers.wrapRoot(source), JsonMembers.wrapRoot(patch), false);
+                JsonMembers.wrapRoot(merged), JsonMembers.wrapRoot(source), JsonMembers.wrapRoot(patch), false, 0);
     }
 
     String getName() {
@@ -48,6 +51,20 @@ final class MergedMember {
 
     boolean isInArray() {
         return inArray;
+    }
+
+    boolean isTopLevel() {
+        return depth == 1;
+    }
+
+    /** Returns whether a scalar of the source, other than null, remains at or below this member, which is not in the patch. */
+    boolean keepsStoredScalar() {
+        if (removed || !value.equals(member)) {
+            return false;
+        }
+        return isObject() || isArray()
+                ? listChildren().stream().anyMatch(MergedMember::keepsStoredScalar)
+                : !value.isNull();
     }
 
     /** Returns whether this member of the patch may leave its key for a stored one. */
@@ -80,13 +97,17 @@ final class MergedMember {
             Map<String, Member> patchedMembers = indexMembers(patched);
             children = JsonMembers.splitObject(value.json(), value.valueStart()).stream()
                     .map(child -> new MergedMember(
-                            child, storedMembers.get(child.name()), patchedMembers.get(child.name()), inArray))
+                            child,
+                            storedMembers.get(child.name()),
+                            patchedMembers.get(child.name()),
+                            inArray,
+                            depth + 1))
                     .toList();
         } else if (children == null && isArray()) {
             children = JsonMembers.splitArray(value.json(), value.valueStart()).stream()
                     .map(element -> isInPatch()
-                            ? new MergedMember(element, null, element, true)
-                            : new MergedMember(element, element, null, true))
+                            ? new MergedMember(element, null, element, true, depth + 1)
+                            : new MergedMember(element, element, null, true, depth + 1))
                     .toList();
         }
         return children == null ? List.of() : children;
@@ -107,6 +128,21 @@ final class MergedMember {
         value = origin.value;
         children = null;
         origin.removeMember();
+    }
+
+    /** Replaces this member's value by an object with the values of {@code originsByKey}, and removes those members. */
+    void moveMembersFrom(Map<String, MergedMember> originsByKey) {
+        ByteArrayBuilder object = new ByteArrayBuilder();
+        originsByKey.forEach((key, origin) -> {
+            object.write(object.size() == 0 ? '{' : ',');
+            object.write(Json.MAPPER.writeValueAsBytes(key));
+            object.write(':');
+            origin.value.writeValue(object);
+            origin.removeMember();
+        });
+        object.write('}');
+        value = JsonMembers.wrapRoot(object.toByteArray());
+        children = null;
     }
 
     /** An object that has lost all its members is omitted too. */

@@ -109,7 +109,9 @@ public final class ParsedWrite {
         } catch (SourceChecks.DeferredException _) {
             return new Resolution.Deferred();
         } catch (RuntimeException | StackOverflowError e) {
-            return Resolution.ofFailure(convertFailure(operation, e));
+            ApiException failure = convertFailure(operation, e);
+            return Resolution.ofFailure(
+                    update == null ? failure : HiddenValueGuard.redactFailure(failure, update.edit(), index));
         }
     }
 
@@ -169,7 +171,8 @@ public final class ParsedWrite {
                 return resolveFinalDelete(current);
             }
             byte[] source = body.scriptedUpsert()
-                    ? body.edit().applyTo(body.upsert(), index).source()
+                    ? index.applyEdit(body.edit(), operation.body(), body.upsert(), checks)
+                            .source()
                     : body.upsert();
             IndexingCost cost = index.validateSource(key.id(), source, checks);
             return createChange(Outcome.CREATED, computeVersions(current), source, null, cost);
@@ -190,7 +193,7 @@ public final class ParsedWrite {
         if (result == null || !index.getAttributeRules().isApplicable(result.patch())) {
             return null;
         }
-        return detectsNoop(body) && !result.changed()
+        return !result.changed() && detectsNoop(body)
                 ? createNoop(current)
                 : createChange(
                         Outcome.UPDATED,
@@ -201,8 +204,9 @@ public final class ParsedWrite {
     }
 
     private Resolution resolveFromSource(UpdateBody body, DocumentState current) {
-        SourceMerger.Merged merged = body.edit().applyTo(Objects.requireNonNull(current.source()), index);
-        if (detectsNoop(body) && !merged.changed()) {
+        SourceMerger.Merged merged =
+                index.applyEdit(body.edit(), operation.body(), Objects.requireNonNull(current.source()), checks);
+        if (!merged.changed() && detectsNoop(body)) {
             return createNoop(current);
         }
         AttributeState attributes = findAttributeUpdate(current, merged.source());
@@ -214,7 +218,9 @@ public final class ParsedWrite {
 
     /** An external version must be stored even if the source stays, or a late update with a lower one would pass. */
     private boolean detectsNoop(UpdateBody body) {
-        return body.detectNoop() && condition.version() == null;
+        return body.detectNoop()
+                && condition.version() == null
+                && !HiddenValueGuard.suppliesHiddenValue(body.edit(), index);
     }
 
     private static Resolution createNoop(DocumentState current) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * that needs more is deferred to a thread that records its result. Thread-safe, except for a recorder.
  */
 public final class SourceChecks {
-    public static final SourceChecks NONE_RECORDED = new SourceChecks(Map.of(), false);
+    public static final SourceChecks NONE_RECORDED = new SourceChecks(false);
 
     private static final long MIN_QUICK_STEP_COUNT = 100_000;
     private static final long MAX_QUICK_STEP_COUNT = 8_000_000;
@@ -35,39 +35,60 @@ public final class SourceChecks {
             ByteBuffer changedMembers,
             IndexRules.@Nullable Update update) {}
 
-    private final Map<Key, Supplier<IndexingCost>> results;
+    /** All that the result of an edit depends on. */
+    record EditKey(List<IndexRules.SchemaRule> rules, ByteBuffer updateBody, ByteBuffer source) {}
+
+    private final Map<Key, Supplier<IndexingCost>> results = new HashMap<>();
+    private final Map<EditKey, Supplier<SourceMerger.Merged>> editResults = new HashMap<>();
     private final boolean recording;
 
-    private SourceChecks(Map<Key, Supplier<IndexingCost>> results, boolean recording) {
-        this.results = results;
+    private SourceChecks(boolean recording) {
         this.recording = recording;
     }
 
     /** Passes a recorder, which defers nothing, to {@code task}, and returns the results of the checks that it has run. */
     public static SourceChecks recordChecks(Consumer<SourceChecks> task) {
-        Map<Key, Supplier<IndexingCost>> results = new HashMap<>();
-        task.accept(new SourceChecks(results, true));
-        return new SourceChecks(results, false);
+        SourceChecks recorder = new SourceChecks(true);
+        task.accept(recorder);
+        SourceChecks recorded = new SourceChecks(false);
+        recorded.results.putAll(recorder.results);
+        recorded.editResults.putAll(recorder.editResults);
+        return recorded;
     }
 
     /** Returns or throws what {@code check} does, or throws a {@link DeferredException}. */
     IndexingCost runCheck(Key key, Supplier<IndexingCost> check) {
-        if (recording) {
-            try {
-                IndexingCost value = check.get();
-                results.put(key, () -> value);
-            } catch (RuntimeException | StackOverflowError e) {
-                results.put(key, () -> {
-                    throw e;
-                });
-            }
-        }
-        Supplier<IndexingCost> result = results.isEmpty() ? null : results.get(key);
-        if (result != null) {
-            return result.get();
+        IndexingCost cost = findResult(results, key, check);
+        if (cost != null) {
+            return cost;
         }
         long stepCount =
                 Math.clamp(QUICK_STEPS_PER_BYTE * key.source().remaining(), MIN_QUICK_STEP_COUNT, MAX_QUICK_STEP_COUNT);
         return AnalysisBudget.callWithin(stepCount, DeferredException::new, check);
+    }
+
+    /** As {@link #runCheck}, for an {@code edit} that no thread of the sequencer may run. */
+    SourceMerger.Merged runExpensiveEdit(EditKey key, Supplier<SourceMerger.Merged> edit) {
+        SourceMerger.Merged merged = findResult(editResults, key, edit);
+        if (merged == null) {
+            throw new DeferredException();
+        }
+        return merged;
+    }
+
+    /** Returns or throws the recorded result of {@code task}, or returns null if there is none. */
+    private <K, V> @Nullable V findResult(Map<K, Supplier<V>> resultsByKey, K key, Supplier<V> task) {
+        if (recording) {
+            try {
+                V value = task.get();
+                resultsByKey.put(key, () -> value);
+            } catch (RuntimeException | StackOverflowError e) {
+                resultsByKey.put(key, () -> {
+                    throw e;
+                });
+            }
+        }
+        Supplier<V> result = resultsByKey.isEmpty() ? null : resultsByKey.get(key);
+        return result == null ? null : result.get();
     }
 }

@@ -15,6 +15,9 @@ sealed interface SourceEdit permits SourceEdit.PartialDocument, UpdateScript {
     /** Returns a JSON object with the values that the request supplies, and with none that depends on the stored source. */
     byte[] buildSuppliedValues();
 
+    /** Returns about how many bytes {@link #applyTo} merges after its first pass over a source. */
+    long countRepeatedBytes(int sourceLength);
+
     /** Returns null if this edit always needs the source. */
     @Nullable
     AttributeEdit toAttributeEdit();
@@ -29,6 +32,11 @@ sealed interface SourceEdit permits SourceEdit.PartialDocument, UpdateScript {
         @Override
         public byte[] buildSuppliedValues() {
             return patch;
+        }
+
+        @Override
+        public long countRepeatedBytes(int sourceLength) {
+            return 0;
         }
 
         @Override

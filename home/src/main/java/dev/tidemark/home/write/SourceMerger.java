@@ -1,10 +1,10 @@
 package dev.tidemark.home.write;
 
-import dev.tidemark.core.Json;
 import dev.tidemark.home.write.JsonMembers.Member;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
@@ -44,6 +44,13 @@ final class SourceMerger {
         }
         return new Merged(
                 resolved, !haveEqualValues(JsonMembers.wrapRoot(source), JsonMembers.wrapRoot(resolved)), true);
+    }
+
+    /** As {@link #mergeSource}, but every key is literal, and no merge is refused. */
+    static byte[] mergeLiteralKeys(byte[] source, byte[] patch) {
+        SourceMerger merger = new SourceMerger(source.length + patch.length);
+        merger.mergeObject(source, 0, source.length, patch, 0, MappedPath.UNMAPPED);
+        return merger.output.toByteArray();
     }
 
     /** The bytes of {@code source} from {@code start} to before {@code end} are one object, and any white space around it. */
@@ -100,23 +107,27 @@ final class SourceMerger {
         hasDottedKey |= member.name().indexOf('.') >= 0;
     }
 
-    private static boolean haveEqualValues(Member first, Member second) {
-        return haveEqualValues(first.copyValue(), second.copyValue());
-    }
-
-    static boolean haveEqualValues(byte[] firstValue, byte[] secondValue) {
-        return Arrays.equals(firstValue, secondValue)
-                || (!(isNaturalNumber(firstValue) && isNaturalNumber(secondValue))
-                        && Json.MAPPER.readTree(firstValue).equals(Json.MAPPER.readTree(secondValue)));
-    }
-
-    /** JSON has one spelling in digits alone for each such number. */
-    private static boolean isNaturalNumber(byte[] value) {
-        for (byte digit : value) {
-            if (digit < '0' || digit > '9') {
-                return false;
-            }
+    /** Numbers are equal only in the same notation, because a {@code keyword} or {@code text} field indexes their text. */
+    static boolean haveEqualValues(Member first, Member second) {
+        if (Arrays.equals(
+                first.json(), first.valueStart(), first.end(), second.json(), second.valueStart(), second.end())) {
+            return true;
         }
-        return true;
+        if (first.isObject() && second.isObject()) {
+            List<Member> members = first.listChildren();
+            Map<String, Member> others = JsonMembers.indexObject(second.json(), second.valueStart());
+            return members.size() == others.size()
+                    && members.stream()
+                            .allMatch(member -> others.get(member.name()) instanceof Member other
+                                    && haveEqualValues(member, other));
+        }
+        if (first.isArray() && second.isArray()) {
+            List<Member> elements = first.listChildren();
+            List<Member> others = second.listChildren();
+            return elements.size() == others.size()
+                    && IntStream.range(0, elements.size())
+                            .allMatch(index -> haveEqualValues(elements.get(index), others.get(index)));
+        }
+        return first.isString() && second.isString() && first.decodeString().equals(second.decodeString());
     }
 }

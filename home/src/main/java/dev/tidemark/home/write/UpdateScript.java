@@ -38,6 +38,21 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
                     ? operand
                     : computeValue(stored, this, index).getBytes(UTF_8);
         }
+
+        /** Returns a JSON object that has only this field, with {@code value}. */
+        byte[] createPatch(byte[] value) {
+            ByteArrayBuilder patch = new ByteArrayBuilder(value.length + 32 * keys.size());
+            for (String key : keys) {
+                patch.write('{');
+                patch.write('"');
+                patch.write(JsonStringEncoder.getInstance().quoteAsUTF8(key));
+                patch.write('"');
+                patch.write(':');
+            }
+            patch.write(value);
+            keys.forEach(_ -> patch.write('}'));
+            return patch.toByteArray();
+        }
     }
 
     /** As in OpenSearch, the result always counts as changed. */
@@ -48,17 +63,27 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
             byte[] value = statement.computeLiteral(findMember(result, statement), index);
             if (value[0] == '{') {
                 // An assignment replaces a stored object, into which a partial document would merge.
-                result = index.mergeSource(result, createPatch(statement.keys(), NULL_LITERAL))
+                result = index.mergeSource(result, statement.createPatch(NULL_LITERAL))
                         .source();
             }
-            result = index.mergeSource(result, createPatch(statement.keys(), value))
-                    .source();
+            result = index.mergeSource(result, statement.createPatch(value)).source();
             if (index.exceedsMaxLength(result)) {
                 // Validation rejects this result, and further statements could multiply its size.
                 break;
             }
         }
         return new SourceMerger.Merged(result, true, true);
+    }
+
+    @Override
+    public long countRepeatedBytes(int sourceLength) {
+        long byteCount = 0;
+        long resultLength = sourceLength;
+        for (Statement statement : statements) {
+            byteCount += statement.operand()[0] == '{' ? 2 * resultLength : resultLength;
+            resultLength += statement.operand().length;
+        }
+        return byteCount - sourceLength;
     }
 
     @Override
@@ -71,9 +96,7 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
         byte[] values = {'{', '}'};
         for (Statement statement : statements) {
             if (statement.operator() == Operator.ASSIGN) {
-                values = SourceMerger.mergeSource(
-                                values, createPatch(statement.keys(), statement.operand()), MappedPath.UNMAPPED)
-                        .source();
+                values = SourceMerger.mergeLiteralKeys(values, statement.createPatch(statement.operand()));
             }
         }
         return values;
@@ -103,8 +126,7 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
                     new String(stored.copyValue(), UTF_8),
                     statement.operator(),
                     new String(statement.operand(), UTF_8));
-            // Under ignore_malformed, validation would accept an overflow, and searches would miss the field.
-            index.checkNumber(statement.getFieldName(), result);
+            index.checkIncrement(statement, stored.copyValue(), result);
             return result;
         } catch (ArithmeticException | IllegalArgumentException _) {
             throw createFailure(statement, "the result overflows the field's type");
@@ -130,20 +152,6 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
 
     private static boolean isInteger(String number) {
         return number.indexOf('.') < 0 && number.indexOf('e') < 0 && number.indexOf('E') < 0;
-    }
-
-    private static byte[] createPatch(List<String> keys, byte[] value) {
-        ByteArrayBuilder patch = new ByteArrayBuilder(value.length + 32 * keys.size());
-        for (String key : keys) {
-            patch.write('{');
-            patch.write('"');
-            patch.write(JsonStringEncoder.getInstance().quoteAsUTF8(key));
-            patch.write('"');
-            patch.write(':');
-        }
-        patch.write(value);
-        keys.forEach(_ -> patch.write('}'));
-        return patch.toByteArray();
     }
 
     private static ApiException createFailure(Statement statement, String problem) {

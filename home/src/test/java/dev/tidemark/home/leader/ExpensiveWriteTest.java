@@ -46,6 +46,24 @@ class ExpensiveWriteTest {
     }
 
     @Test
+    void savesOtherWritesDuringALongScriptOnALargeDocument() {
+        home.createIndex(Writes.INDEX_NAME, "{}");
+        home.write(Writes.createIndexWrite("large", "{'views':0,'text':'" + "a".repeat(50_000) + "'}"));
+        home.deferredCheckDelay = Duration.ofSeconds(2);
+        WriteOperation update = Writes.createUpdate("large", "{'script':'" + "ctx._source.views++;".repeat(32) + "'}");
+        var slow = home.send(new WriteRequest(List.of(update)));
+        home.simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(home.write(Writes.createIndexWrite("other", "{}")).getFirst().error())
+                .isNull();
+
+        assertThat(slow).isNotDone();
+        home.write(Writes.createUpdate("large", "{'doc':{'views':100}}"));
+        assertThat(home.awaitResponse(slow).results().getFirst().error()).isNull();
+        assertThat(home.getLastSource()).startsWith("{'views':132,");
+    }
+
+    @Test
     void returnsTheExpensiveWritesOfACoalescedRequestUnsaved() {
         home.createIndex(Writes.INDEX_NAME, TRIGRAM_DEFINITION);
         home.write(Writes.createIndexWrite("slow", "{'t': '" + SLOW_TEXT + "'}"));

@@ -19,6 +19,8 @@ class PartialUpdateTest {
             + "'shop.point':{'type':'geo_point','ignore_malformed':true},"
             + "'price':{'type':'long','ignore_malformed':true},"
             + "'raw':{'enabled':false,'properties':{'point':{'type':'geo_point'}}},"
+            + "'offer':{'type':'nested','properties':{'point':{'type':'geo_point','ignore_malformed':true},"
+            + "'sale':{'properties':{'state':{'type':'keyword'}}}}},"
             + "'sale.state':{'type':'keyword'},'point':{'type':'geo_point'}%s}}}";
 
     private final SimulatedHome home = new SimulatedHome(1, Map.of());
@@ -113,6 +115,66 @@ class PartialUpdateTest {
 
         assertThat(updateDocument("{'sizes':{'9':" + value + "}}")).isEqualTo(Outcome.UPDATED);
         assertThat(home.getLastSource()).isEqualTo("{'sizes':{'9':" + value + ",'9.5':2}}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            '1,2'             | {}
+            [1,2]             | {}
+            '1,2'             | {'label':'shop'}
+            {'lat':1,'lon':2} | {'label':'shop'}
+            """)
+    void refusesAnObjectThatWouldEraseAPoint(String storedPoint, String patch) {
+        home.write(createIndexWrite("a", "{'shop.point':" + storedPoint + ",'offer':{'point':" + storedPoint + "}}"));
+
+        assertThat(updateDocument("{'shop.point':" + patch + "}")).isEqualTo(Outcome.FAILED);
+        assertThat(updateDocument("{'shop':{'point':" + patch + "}}")).isEqualTo(Outcome.FAILED);
+        assertThat(updateDocument("{'offer':{'point':" + patch + "}}")).isEqualTo(Outcome.FAILED);
+    }
+
+    @Test
+    void appliesTheMappingInANestedObject() {
+        home.write(createIndexWrite("a", "{'offer':{'point':{'lat':1,'lon':2},'sale.state':'open'}}"));
+
+        assertThat(updateDocument("{'offer':{'point':{'geohash':'u'},'sale':null}}"))
+                .isEqualTo(Outcome.UPDATED);
+        assertThat(home.getLastSource()).isEqualTo("{'offer':{'point':{'geohash':'u'},'sale':null}}");
+        assertThat(updateDocument("{'offer':{'point':{'lat':3}}}")).isEqualTo(Outcome.FAILED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'properties':{'rank':{'type':'rank_feature'},'likes':{'type':'long','copy_to':'rank'}}",
+                "'properties':{'rank':{'type':'rank_feature'}},'dynamic_templates':[{'t':{'mapping':{'copy_to':'rank'}}}]"
+            })
+    void refusesASecondValueOfARankFeature(String mappings) {
+        SimulatedHome rankingHome = new SimulatedHome(1, Map.of());
+        rankingHome.createIndex(INDEX_NAME, "{'mappings':{" + mappings + "}}");
+        rankingHome.write(createIndexWrite("a", "{'rank':1}"));
+
+        assertThat(rankingHome.write(createUpdate("a", "{'doc':{'likes':2}}")).toString())
+                .contains("takes one value per document");
+    }
+
+    @Test
+    void savesAChangeBeyondThePrecisionOfADouble() {
+        home.write(createIndexWrite("a", "{'price':1}"));
+
+        assertThat(updateDocument("{'price':9007199254740992.0}")).isEqualTo(Outcome.UPDATED);
+        assertThat(updateDocument("{'price':9007199254740993.0}")).isEqualTo(Outcome.UPDATED);
+        assertThat(updateDocument("{'price':9007199254740993.0}")).isEqualTo(Outcome.NOOP);
+    }
+
+    @Test
+    void clearsAnUnmappedDottedKeyAgainInAReplay() {
+        home.write(createIndexWrite("a", "{'order':{'buyer':null}}"));
+
+        for (int pass = 0; pass < 2; pass++) {
+            assertThat(updateDocument("{'order.buyer':'anna'}")).isEqualTo(Outcome.UPDATED);
+            assertThat(updateDocument("{'order':null}")).isEqualTo(Outcome.UPDATED);
+            assertThat(home.getLastSource()).isEqualTo("{'order':null}");
+        }
     }
 
     private Outcome updateDocument(String patch) {

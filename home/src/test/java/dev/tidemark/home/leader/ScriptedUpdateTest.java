@@ -5,16 +5,22 @@ import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.ApiError;
 import dev.tidemark.core.Json;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteResult.Outcome;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScriptedUpdateTest {
     private static final String PARAMETERS = "{'n':5,'cent':0.01,'text':'7','shop':{'b':2},'a b':[1]}";
@@ -27,6 +33,9 @@ class ScriptedUpdateTest {
                 {'mappings':{'_source':{'excludes':['cost']},'properties':{
                   'views':{'type':'long'},'price':{'type':'float'},'state':{'type':'keyword'},'point':{'type':'geo_point'},
                   'stock':{'type':'byte','ignore_malformed':true},
+                  'offer':{'type':'nested','properties':{'stock':{'type':'byte','ignore_malformed':true}}},
+                  'likes':{'type':'long','copy_to':'stock'},'shop.point':{'type':'geo_point','ignore_malformed':true},
+                  'code':{'type':'keyword','fields':{'number':{'type':'byte','ignore_malformed':true}}},
                   'cost':{'type':'long','fields':{'small':{'type':'short'}}}}}}""");
     }
 
@@ -38,6 +47,7 @@ class ScriptedUpdateTest {
             {'views':1}               | ctx._source['views']-=-2L                     | {'views':3}
             {'views':1}               | ctx._source.views += 0                        | {'views':1}
             {'views':9007199254740992}| ctx._source.views++                           | {'views':9007199254740993}
+            {'code':128}              | ctx._source.code++                            | {'code':129}
             {'price':0.29}            | ctx._source.price -= params["cent"]           | {'price':0.28}
             {'price':1e-999999999}    | ctx._source.price += 1; ctx._source.price = 2 | {'price':2}
             {}                        | ctx._source.views = 1; ctx._source.views++    | {'views':2}
@@ -61,6 +71,10 @@ class ScriptedUpdateTest {
             {'views':9223372036854775807}  | ctx._source.views++                  | [views]: the result overflows
             {'views':-9223372036854775808} | ctx._source.views--                  | [views]: the result overflows
             {'stock':127}                  | ctx._source.stock++                  | [stock]: the result overflows
+            {'offer':{'stock':127}}        | ctx._source.offer.stock++            | [offer.stock]: the result overflows
+            {'likes':127}                  | ctx._source.likes++                  | [likes]: the result overflows
+            {'code':127}                   | ctx._source.code++                   | [code]: the result overflows
+            {'shop':{'point':{'lat':90,'lon':1}}} | ctx._source.shop.point.lat++  | [shop.point.lat]: the result overflows
             {'price':3e38}                 | ctx._source.price += 3e38            | [price]: the result overflows
             {'a':1e999999999}              | ctx._source.a++                      | [a]: the result overflows
             {'a':1}                        | ctx._source.a++; ctx._source.views++ | [views]: the field is missing
@@ -72,7 +86,7 @@ class ScriptedUpdateTest {
             {'views':1}                    | ctx._source.views += params.text     | [params.text] of field [views] is not a number
             {'views':1}                    | ctx._source.views += params.other    | [params] has no [other]
             {'views':1}                    | ctx._source.views = 'many'           | failed to parse field [views]
-            {'point':{'lat':90,'lon':1}}   | ctx._source.point.lat++              | [point]
+            {'point':{'lat':90,'lon':1}}   | ctx._source.point.lat++              | [point.lat]: the result overflows
             {'views':1}                    | ctx._source.views *= 2               | at offset 18, got [*= 2]
             {'views':1}                    | ctx._source.views += 1 + 1           | expected [;] at offset 23
             {'views':1}                    | ctx._source.views += 010             | expected [;]
@@ -123,8 +137,44 @@ class ScriptedUpdateTest {
         home.write(createIndexWrite("a", "{'cost':31234}"));
 
         assertThat(executeScript("ctx._source.cost += 100000").toString())
-                .contains("[cost.small]")
+                .contains("details are omitted")
                 .doesNotContain("31234");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ctx._source.missing++", "ctx._source.views = 'many'"})
+    void failsWithOneErrorWhateverTheHiddenValue(String failingStatement) {
+        Set<ApiError> errors = new HashSet<>();
+        for (String source : List.of("{'cost':0}", "{'cost':1}", "{'cost':null}", "{}")) {
+            home.write(createIndexWrite("a", source));
+            errors.add(executeScript("ctx._source.cost += 9223372036854775807; " + failingStatement)
+                    .error());
+        }
+
+        assertThat(errors).hasSize(1).doesNotContainNull();
+    }
+
+    /** An expected failure: the status tells whether a sum overflows. Once it passes, keep only the inner assertion. */
+    @Test
+    void hasOneStatusWhateverTheHiddenValue() {
+        Set<Integer> statuses = new HashSet<>();
+        for (String source : List.of("{'cost':0}", "{'cost':1}")) {
+            home.write(createIndexWrite("a", source));
+            statuses.add(
+                    executeScript("ctx._source.cost += 9223372036854775807; ctx._source.cost -= 9223372036854775807")
+                            .getHttpStatus());
+        }
+
+        assertThatThrownBy(() -> assertThat(statuses).hasSize(1)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void confirmsNoGuessOfAHiddenValueByANoop() {
+        home.write(createIndexWrite("a", "{'cost':7,'views':1}"));
+
+        assertThat(home.write(createUpdate("a", "{'doc':{'cost':7}}"), createUpdate("a", "{'doc':{'views':1}}")))
+                .extracting(WriteResult::outcome)
+                .containsExactly(Outcome.UPDATED, Outcome.NOOP);
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.mapping.Layouts;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.statistics.Statistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,11 +52,22 @@ class DottedPathResolverTest {
             # Nulls and arrays
             {"a":{"s":1}}                  | {"a.s":null}            | {"a":{"s":null}}               | true
             {"a.s":1,"a.t":1,"ab":1}       | {"a":null}              | {"ab":1,"a":null}              | true
-            {"u.s":1}                      | {"u":[{"t":2}]}         | {"u.s":1,"u":[{"t":2}]}        | true
+            {"u.s":1}                      | {"u":[2]}               | {"u.s":1,"u":[2]}              | true
             {"u.s":1}                      | {"u":[{"s":2},{"s":3}]} | {"u":[{"s":2},{"s":3}]}        | true
             {"a.s":1}                      | {"a":[{"t":2}]}         | {"a":[{"t":2}]}                | true
             {"a":[{"s":1,"t":1},{"s":1}]}  | {"a.s":2}               | {"a":[{"t":1},{}],"a.s":2}     | true
             {"a.b":[{"s":1,"t":1}]}        | {"a":{"b":{"s":2}}}     | {"a":{"b":{"s":2}}}            | true
+            # An unmapped path beside a longer key
+            {"u.s":1}                      | {"u":null,"u.s":null}   | {"u.s":null,"u":null}          | true
+            {"u.s":1}                      | {"u":null,"u.s":1}      | {"u.s":1,"u":null}             | true
+            {"u":1,"u.s":1}                | {"u":null}              | {"u":null,"u.s":1}             | true
+            {"u":null,"u.s":1}             | {"u":null}              | {"u":null,"u.s":1}             | false
+            {"u":null,"u.s":1}             | {"u.t":2}               | {"u":null,"u.s":1,"u.t":2}     | true
+            {"9.5":1}                      | {"9":null}              | {"9.5":1,"9":null}             | true
+            {"9":null}                     | {"9.5":1}               | {"9":null,"9.5":1}             | true
+            {"u":null}                     | {"u.s":1,"u.t.v":[2]}   | {"u":{"s":1,"t.v":[2]}}        | true
+            {"u":[],"u.s":null}            | {"u.s":1}               | {"u":{"s":1}}                  | true
+            {"a":{"u":null}}               | {"a.u.s":1}             | {"a":{"u":{"s":1}}}            | true
             # A disabled object
             {"a":{"a":{"s":1}}}            | {"a.a.s":2}             | {"a":{"a":{"s":2}}}            | true
             {"a.a":{"v1.1":1}}             | {"a.a":{"v1":[2]}}      | {"a.a":{"v1.1":1,"v1":[2]}}    | true
@@ -73,6 +86,21 @@ class DottedPathResolverTest {
 
         assertThat(new String(merged.source(), UTF_8)).isEqualTo(expected);
         assertThat(merged.changed()).isEqualTo(changed);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"u.s":1}                  | {"u":null}            | cannot clear the unmapped [u]
+            {"u.s":1}                  | {"u":[]}              | cannot clear the unmapped [u]
+            {"u.s":1}                  | {"u":[{"t":2}]}       | cannot clear the unmapped [u]
+            {"u":{"t":1},"u.s":1}      | {"u":null}            | cannot clear the unmapped [u]
+            {"u.s":1,"u.t":1}          | {"u":null,"u.s":null} | cannot clear the unmapped [u]
+            {"a":[{"u":1,"u.s":1}]}    | {"a.u":null}          | cannot clear the unmapped [a.u]
+            {"a":{"u":null}}           | {"a":{"u.s":1}}       | cannot set the unmapped [u.s]
+            {"shop.com":null}          | {"shop.com.au":1}     | cannot set the unmapped [shop.com.au]
+            """)
+    void refusesToPutAClearedPathBesideAValueThatMayBeBelowIt(String source, String patch, String expectedReason) {
+        assertThatThrownBy(() -> mergeSource(source, patch)).hasMessageContaining(expectedReason);
     }
 
     @Test
@@ -104,15 +132,45 @@ class DottedPathResolverTest {
         List<Entry> expected = flattenDocument(source, patchEntries);
         expected.addAll(patchEntries);
 
-        SourceMerger.Merged merged = indented
-                ? mergeSource(" " + source.toPrettyString() + "\n", patch.toPrettyString())
-                : mergeSource(source.toString(), patch.toString());
+        List<Entry> storedEntries = flattenDocument(source, List.of());
+        List<Entry> filledEntries = storedEntries.stream()
+                .filter(stored ->
+                        stored.isUnmappedPrefix(patchEntries) && stored.value.isEmpty() && !stored.value.isNumber())
+                .toList();
+
+        SourceMerger.Merged merged;
+        try {
+            merged = indented
+                    ? mergeSource(" " + source.toPrettyString() + "\n", patch.toPrettyString())
+                    : mergeSource(source.toString(), patch.toString());
+        } catch (ApiException e) {
+            boolean clearsPrefix = patchEntries.stream()
+                    .anyMatch(entry ->
+                            entry.isUnmappedPrefix(expected) && (entry.value.isNull() || entry.value.isArray()));
+            boolean changesPartOfPoint = patchEntries.stream()
+                    .anyMatch(entry -> FIELD_PATHS.contains(entry.path)
+                            && entry.isMergedObject()
+                            && storedEntries.stream().anyMatch(stored -> stored.path.equals(entry.path)));
+            assertThat(
+                            e.getReason().startsWith("cannot clear")
+                                    ? clearsPrefix
+                                    : e.getReason().startsWith("cannot set")
+                                            ? !filledEntries.isEmpty()
+                                            : changesPartOfPoint)
+                    .as(source + " + " + patch + ": " + e.getReason())
+                    .isTrue();
+            Statistics.collect("refused");
+            return;
+        }
+        Statistics.collect("merged");
+        Statistics.coverage(coverage -> coverage.check("merged").percentage(percentage -> percentage > 80));
 
         JsonNode actual = Json.MAPPER.readTree(merged.source());
         String description = source + " + " + patch + " = " + actual;
-        assertThat(listValues(flattenDocument(actual, List.of())))
-                .as(description)
-                .isEqualTo(listValues(expected));
+        List<String> actualValues = listValues(flattenDocument(actual, List.of()));
+        List<String> missingValues = new ArrayList<>(listValues(expected));
+        assertThat(actualValues).as(description).allMatch(missingValues::remove);
+        assertThat(missingValues).as(description).isSubsetOf(listValues(filledEntries));
         assertThat(merged.changed()).as(description).isEqualTo(!actual.equals(source));
         boolean hasOverlappingEntries = patchEntries.stream()
                 .anyMatch(entry -> patchEntries.stream()
@@ -130,6 +188,10 @@ class DottedPathResolverTest {
     private record Entry(String path, JsonNode value) {
         boolean isMergedObject() {
             return value.isObject() && !(FIELD_PATHS.contains(path) && value.has("geohash"));
+        }
+
+        boolean isUnmappedPrefix(List<Entry> others) {
+            return !MAPPED_PATHS.contains(path) && others.stream().anyMatch(other -> other.path.startsWith(path + "."));
         }
 
         /** The reference rule. This entry is in the patch. */

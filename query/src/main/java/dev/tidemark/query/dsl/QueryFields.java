@@ -44,8 +44,17 @@ public final class QueryFields {
                         "geo_distance",
                         "geo_bounding_box" -> names.addAll(body.propertyNames());
                 case "nested" -> names.add(body.path("path").asString(ALL_FIELDS));
-                case "exists" -> names.add(body.path("field").asString(ALL_FIELDS));
-                case "multi_match", "simple_query_string" -> {
+                case "exists", "rank_feature" -> names.add(body.path("field").asString(ALL_FIELDS));
+                case "knn" ->
+                    body.forEachEntry((name, parameters) -> {
+                        names.add(name);
+                        collectNames(parameters.path("filter"), names);
+                    });
+                case "script_score" -> {
+                    collectNames(body.path("query"), names);
+                    names.addAll(ScoreScriptParser.listFieldNames(body.path("script")));
+                }
+                case "multi_match", "simple_query_string", MoreLikeThisParser.QUERY_TYPE -> {
                     List<String> fields = streamValues(body.path("fields"))
                             .map(field -> field.asString(ALL_FIELDS).split("\\^", -1)[0])
                             .toList();

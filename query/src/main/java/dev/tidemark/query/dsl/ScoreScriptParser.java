@@ -64,6 +64,16 @@ final class ScoreScriptParser {
                         .toList());
     }
 
+    /** Returns the fields that {@code script} reads. {@link #parseScript} must have accepted it. */
+    static List<String> listFieldNames(JsonNode script) {
+        String source = (script.isString() ? script : script.path("source")).asString();
+        return Stream.of(EXPRESSIONS.get(source, ScoreScriptParser::compileSource).variables)
+                .map(FIELD_VARIABLE::matcher)
+                .filter(Matcher::matches)
+                .map(field -> field.group(1))
+                .toList();
+    }
+
     private static Expression compileSource(String source) {
         try {
             return JavascriptCompiler.compile(

@@ -1,0 +1,15 @@
+# 936. Scripts of 32 statements on a large document stopped all writes
+
+**Found by** an independent model tester of crashes and stalls, on real processes.
+
+**How it showed.** Ten such scripts on a document of 0.9 MB delayed the writes to another index by 8 to 10 s. With a dotted key beside a large array, one sufficed.
+
+**Cause.** Each statement merges the whole source, on a worker of the sequencer or on its event loop. Only analysis had a budget there.
+
+**Fix.** A script that would merge over 256 KB after its first pass is deferred like an expensive analysis. `SourceChecks` records its result for that exact source, so a write in between makes it run again.
+
+**Rejected.** Applying all statements to one parsed tree. It would restate the rules for dotted keys and points, which is how [877](877-merge-ignores-nested-mapping.md) arose.
+
+**Cost.** Such a script is as slow as before, and waits for the threads of deferred checks. If other writes keep changing its document, it gets 429 after `write.queue_timeout`, unsaved. Increments that need no source are not affected.
+
+**Test.** `ExpensiveWriteTest.savesOtherWritesDuringALongScriptOnALargeDocument`.

@@ -1,0 +1,66 @@
+package dev.tidemark.mapping;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.index.IndexableField;
+import org.jspecify.annotations.Nullable;
+
+/** How one schema reads the parts of a source that an update changes. Immutable. */
+public final class SourceMappings {
+    /** Whether such a field accepts a value does not depend on its other values. */
+    private static final Set<Class<?>> MULTI_VALUED_TYPES =
+            Set.of(TextMapping.class, KeywordMapping.class, NumericMapping.class, GeoPointMapping.class);
+
+    private final Schema schema;
+    private final boolean independentMembers;
+    private final Set<String> lenientFieldNames;
+
+    public SourceMappings(Schema schema) {
+        this.schema = schema;
+        independentMembers = Stream.concat(
+                        schema.getAllFields().stream().map(field -> field.copyTargets),
+                        schema.listTemplateTargets().stream())
+                .flatMap(List::stream)
+                .allMatch(target -> MULTI_VALUED_TYPES.contains(target.getClass()));
+        lenientFieldNames = schema.getAllFields().stream()
+                .filter(FieldMapping::ignoresMalformed)
+                .map(FieldMapping::getName)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Returns the mapping that reads the values at {@code path}, which may be in a {@code nested} object, or null if none does. */
+    public @Nullable Mapping findMapping(String path) {
+        Mapping mapping = schema.findMapping(path);
+        if (mapping == null && schema.findEnclosingNested(path) instanceof NestedMapping nested) {
+            mapping = nested.getMappingsByPath().get(path);
+        }
+        return mapping != null && schema.readsPath(path) ? mapping : null;
+    }
+
+    /** Returns whether a source is valid if each of its top-level members is valid by itself, and no two of them spell the same path. */
+    public boolean hasIndependentMembers() {
+        return independentMembers;
+    }
+
+    /** Returns whether {@link #listLenientFields} can name another field than {@code path} for a source that has only that path. */
+    public boolean mayCopyToLenientField(String path) {
+        AttributeFields attributes = schema.getAttributeFields();
+        return !lenientFieldNames.isEmpty() && !attributes.isAttribute(path) && !attributes.isUnindexed(path);
+    }
+
+    /** Returns the fields with {@code ignore_malformed} in which {@code source} has an indexed value. */
+    public Set<String> listLenientFields(byte[] source) {
+        return schema.listFieldValues("", source, lenientFieldNames, () -> {}).stream()
+                .map(IndexableField::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns whether the mapping's {@code _source} omits a scalar at {@code path}. */
+    public boolean hidesPath(String path) {
+        return MappingChanges.selectsPath(schema.getSourceExcludes(), path)
+                || !(schema.getSourceIncludes().isEmpty()
+                        || MappingChanges.selectsPath(schema.getSourceIncludes(), path));
+    }
+}
