@@ -5,7 +5,6 @@ import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.tools.LiveDisplay;
 import dev.tidemark.tools.client.BulkWriter;
-import dev.tidemark.tools.client.RequestFailedException;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
@@ -156,21 +155,9 @@ final class LoadCommand implements Callable<Integer> {
         return mappingsFile != null || shardCount != null || inputOptions.hasFieldTypes();
     }
 
-    /** Prints the first failure, so that a wrong {@code --url} shows at once. */
     private static RestResponse sendWithRetries(RestTarget target, RestRequest request, LiveDisplay display)
             throws IOException {
-        String failure;
-        try {
-            RestResponse response = target.execute(request);
-            if (!RestTarget.isRetryable(response.status())) {
-                return response;
-            }
-            failure = response.describe();
-        } catch (RequestFailedException e) {
-            failure = e.getMessage();
-        }
-        display.printMessage(failure + "; retrying for " + RETRY_TIMEOUT.toSeconds() + " s");
-        return target.executeWithRetries(request, RETRY_TIMEOUT);
+        return target.executeWithRetries(request, RETRY_TIMEOUT, display::printMessage);
     }
 
     private void refreshIndex(RestTarget target) throws IOException {

@@ -3,14 +3,20 @@ package dev.tidemark.cli;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.tools.LiveDisplay;
 import dev.tidemark.tools.OptionalCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -59,6 +65,7 @@ public final class Tidemark {
                 .addSubcommand(new CommandLine.HelpCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Tidemark::convertDuration)
+                .registerConverter(URI.class, Tidemark::convertUrl)
                 .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
                 .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command.getErr()));
     }
@@ -71,10 +78,26 @@ public final class Tidemark {
         }
     }
 
+    /** The error omits {@code text}, which may contain a key. */
+    private static URI convertUrl(String text) {
+        try {
+            return new URI(text);
+        } catch (URISyntaxException e) {
+            throw new TypeConversionException("expected a URL: " + e.getReason() + " at index " + e.getIndex());
+        }
+    }
+
+    /** {@code message} may quote input. Its further lines are indented, so that none can pass for other output. */
+    static void printError(PrintWriter errorOutput, String message) {
+        errorOutput.println(message.lines()
+                .map(line -> LiveDisplay.escapeControls(line.replace('\t', ' ')))
+                .collect(Collectors.joining(System.lineSeparator() + "  ", "tidemark: ", "")));
+    }
+
     private static int reportUsageError(ParameterException failure) {
         CommandLine command = failure.getCommandLine();
         PrintWriter errorOutput = command.getErr();
-        errorOutput.println("tidemark: " + failure.getMessage());
+        printError(errorOutput, String.valueOf(failure.getMessage()));
         if (command.getSubcommands().isEmpty()) {
             errorOutput.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for the options.");
         } else if (!UnmatchedArgumentException.printSuggestions(failure, errorOutput)) {
@@ -85,17 +108,23 @@ public final class Tidemark {
 
     /** Prints the message of an expected failure, and the stack trace of any other. */
     private static int reportFailure(Throwable failure, PrintWriter errorOutput) {
-        switch (Futures.unwrapFailure(failure)) {
-            case NoSuchFileException e -> errorOutput.println("tidemark: no such file: " + e.getFile());
-            case AccessDeniedException e -> errorOutput.println("tidemark: permission denied: " + e.getFile());
-            case IOException e -> errorOutput.println("tidemark: " + (e.getMessage() == null ? e : e.getMessage()));
-            case UncheckedIOException e -> errorOutput.println("tidemark: " + e.getMessage());
-            case RuntimeException e
-            when e instanceof IllegalArgumentException
-                    || e instanceof IllegalStateException
-                    || e instanceof ApiException -> errorOutput.println("tidemark: " + e.getMessage());
-            case Throwable e -> e.printStackTrace(errorOutput);
-        }
+        printError(
+                errorOutput,
+                switch (Futures.unwrapFailure(failure)) {
+                    case NoSuchFileException e -> "no such file: " + e.getFile();
+                    case AccessDeniedException e -> "permission denied: " + e.getFile();
+                    case Exception e
+                    when e instanceof IOException
+                            || e instanceof UncheckedIOException
+                            || e instanceof IllegalArgumentException
+                            || e instanceof IllegalStateException
+                            || e instanceof ApiException -> Objects.requireNonNullElse(e.getMessage(), e.toString());
+                    case Throwable e -> {
+                        StringWriter stackTrace = new StringWriter();
+                        e.printStackTrace(new PrintWriter(stackTrace));
+                        yield stackTrace.toString();
+                    }
+                });
         return ExitCode.SOFTWARE;
     }
 }

@@ -1,15 +1,22 @@
 package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,6 +36,7 @@ class ChangeFeedIT {
                         .regionCount(1)
                         .heap("512m")
                         .firstPort(Integer.getInteger("firstPort", 0))
+                        .setting("search.max_fetch_bytes", "4mb")
                         .setting("channel.retention_bytes", "1mb"));
     }
 
@@ -73,28 +81,49 @@ class ChangeFeedIT {
     }
 
     @Test
-    void hidesFieldsThatAreOrWereHidden() throws IOException {
+    void expiresPositionsOfOtherHiddenFields() throws IOException {
         execute("PUT /users", "{'mappings':{'_source':{'excludes':['earlier']}}}");
         execute("PUT /users/_doc/1", "{'name':1,'earlier':1,'later':1}");
-        execute("POST /users/_update/1", "{'doc':{'name':2,'earlier':2,'later':2}}");
-        execute(
-                "POST /users/_rebuild",
-                "{'mappings':{'_source':{'excludes':['later']}},'confirm_field_changes':['_source']}");
-        TestCluster.waitFor("the cutover")
-                .until(() -> execute("GET /users/_count", "")
-                                .at("/_replication/generation")
-                                .asInt()
-                        == 2);
-        execute("PUT /users/_doc/2?refresh=true", "{'name':3,'earlier':3,'later':3}");
+        execute("POST /users/_update/1?refresh=true", "{'doc':{'name':2,'earlier':2,'later':2}}");
+        JsonNode firstPage = execute("GET /users/_changes?after_seq_no=0", "");
+        assertThat(firstPage.findValuesAsString("later")).containsExactly("1", "2");
+        assertThat(firstPage.findValues("earlier")).isEmpty();
 
-        JsonNode changes = execute("GET /users/_changes?after_seq_no=0", "").required("changes");
-        assertThat(changes.findValuesAsString("name")).containsExactly("1", "2", "3");
-        assertThat(changes.findValuesAsString("earlier")).containsExactly("3");
-        assertThat(changes.findValues("later")).isEmpty();
+        rebuildWithHiddenFields("users", "'later','earlier'", 2);
+        checkPageExpired("users", firstPage);
+        JsonNode secondPage = execute("GET /users/_changes?after_seq_no=0&size=1", "");
+        JsonNode thirdPage = execute(
+                "GET /users/_changes?cursor=" + secondPage.required("cursor").asString(), "");
+        for (JsonNode page : List.of(secondPage, thirdPage)) {
+            assertThat(page.findValues("name")).hasSize(1);
+            assertThat(page.findValues("earlier")).isEmpty();
+            assertThat(page.findValues("later")).isEmpty();
+        }
         assertThat(execute("GET /users/_changes?after_seq_no=0&_source=later", "")
                         .findValues("_source"))
-                .hasSize(2)
+                .hasSize(1)
                 .allMatch(JsonNode::isEmpty);
+
+        rebuildWithHiddenFields("users", "'later'", 3);
+        checkPageExpired("users", thirdPage);
+        checkExpired("GET /users/_changes?after_seq_no=0");
+        JsonNode watermark = execute("GET /users/_count", "").at("/_replication/watermark");
+        execute("PUT /users/_doc/2?refresh=true", "{'name':3,'earlier':3,'later':3}");
+        assertThat(execute("GET /users/_changes?after_seq_no=" + watermark, "").findValue("_source"))
+                .hasToString("{\"name\":3,\"earlier\":3}");
+        assertThat(execute("GET /users/_changes?after_seq_no=0&_source=false", "")
+                        .required("changes"))
+                .hasSize(3);
+    }
+
+    @Test
+    void expiresPositionsBeforeAFieldWasHiddenTemporarily() throws IOException {
+        cluster.createIndex("offers", "");
+        JsonNode page = execute("GET /offers/_changes", "");
+        rebuildWithHiddenFields("offers", "'discount'", 2);
+        execute("PUT /offers/_doc/1", "{'discount':50}");
+        rebuildWithHiddenFields("offers", "", 3);
+        checkPageExpired("offers", page);
     }
 
     @Test
@@ -148,23 +177,66 @@ class ChangeFeedIT {
     @Test
     void printsDocumentsAndResumesAtTheCursorFile(@TempDir Path directory) throws IOException {
         cluster.createIndex("notes", "");
-        execute("PUT /notes/_doc/1?refresh=true", "{'price':\n1.50}");
-        String command = "changes --index notes --from-start --no-follow --url "
-                + cluster.getProcesses()
-                        .getEndpoints()
-                        .getRegion(TestCluster.HOME)
-                        .gateways()
-                        .getFirst();
-        String cursorOption = "--cursor-file=" + directory.resolve("cursor");
-        assertThat(ToolCommandsIT.runCommand(0, command, cursorOption))
-                .hasLineCount(1)
-                .contains("\"op\":\"index\",\"_source\":{\"price\": 1.50}");
+        execute("PUT /notes/_doc/1?refresh=true", "{'price':\n1.50,'badge':'new'}");
+        assertThat(runConsumer(0, "notes", directory, "true"))
+                .singleElement(STRING)
+                .contains("\"op\":\"index\",\"_source\":{\"price\": 1.50,");
+
+        execute("POST /notes/_update/1?refresh=true", "{'doc':{'badge':'sale \\ud83d'}}");
+        assertThat(runConsumer(0, "notes", directory, "true"))
+                .singleElement(STRING)
+                .containsIgnoringCase("\"doc\":{\"badge\":\"sale \\ud83d\"}");
 
         execute("DELETE /notes/_doc/1?refresh=true", "");
-        assertThat(ToolCommandsIT.runCommand(0, command, cursorOption))
-                .hasLineCount(1)
-                .contains("\"op\":\"delete\"");
-        assertThat(ToolCommandsIT.runCommand(0, command, cursorOption)).isEmpty();
+        List<String> unconfirmedLines = runConsumer(1, "notes", directory, "false");
+        assertThat(unconfirmedLines).singleElement(STRING).contains("\"op\":\"delete\"");
+        assertThat(runConsumer(0, "notes", directory, "true")).isEqualTo(unconfirmedLines);
+        assertThat(runConsumer(0, "notes", directory, "false")).isEmpty();
+    }
+
+    @Test
+    void continuesAListingAfterAFailureAndACutover(@TempDir Path directory) throws IOException {
+        cluster.createIndex("tables", "");
+        indexDocuments("tables", 2_500, "{'price':1}");
+        // The consumer confirms only its first page.
+        List<String> lines = new ArrayList<>(runConsumer(1, "tables", directory, "mkdir '" + directory + "/marker'"));
+        assertThat(lines).hasSize(2_000);
+        for (int id : List.of(0, 1_200, 2_400)) {
+            execute("DELETE /tables/_doc/" + id, "");
+            execute("PUT /tables/_doc/" + (id + 1), "{'price':2,'title':'oak'}");
+            execute("POST /tables/_update/" + (id + 2), "{'doc':{'price':3}}");
+        }
+        rebuildWithHiddenFields("tables", "", 2);
+        List<String> laterLines = runConsumer(0, "tables", directory, "true");
+        assertThat(laterLines).hasSizeLessThan(1_600);
+        lines.addAll(laterLines);
+
+        Map<String, JsonNode> copy = new HashMap<>();
+        for (String line : lines) {
+            JsonNode change = Json.MAPPER.readTree(line);
+            copy.compute(change.required("_id").asString(), (_, source) -> switch (change.required("op")
+                    .asString()) {
+                case "index" -> change.required("_source");
+                case "update" -> source == null ? null : ((ObjectNode) source).setAll((ObjectNode) change.get("doc"));
+                default -> null;
+            });
+        }
+        assertThat(copy)
+                .hasSize(2_497)
+                .isEqualTo(execute("GET /tables/_search?size=3000", "")
+                        .at("/hits/hits")
+                        .valueStream()
+                        .collect(Collectors.toMap(hit -> hit.get("_id").asString(), hit -> hit.get("_source"))));
+    }
+
+    @Test
+    void listsDocumentsThatExceedTheLimitOfOneSearch() throws IOException {
+        cluster.createIndex("manuals", "");
+        indexDocuments("manuals", 80, "{'text':'" + "word ".repeat(12_000) + "'}");
+        assertThat(ToolCommandsIT.runCommand(0, createChangesCommand("manuals"))
+                        .lines()
+                        .count())
+                .isEqualTo(80);
     }
 
     @Test
@@ -245,6 +317,57 @@ class ChangeFeedIT {
         assertThat(stats.at("/primaries/docs/count").asInt()).isEqualTo(1);
         assertThat(execute("GET /_cat/shards/lamps?format=json", "").findValuesAsString("prirep"))
                 .containsExactly("p", "r", "p", "r");
+    }
+
+    private static String createChangesCommand(String indexName) {
+        return "changes --from-start --no-follow --index " + indexName + " --url "
+                + cluster.getProcesses()
+                        .getEndpoints()
+                        .getRegion(TestCluster.HOME)
+                        .gateways()
+                        .getFirst();
+    }
+
+    /** Returns the lines that a consumer has read. It ends each page with the shell command {@code confirmation}. */
+    private static List<String> runConsumer(int expectedExitCode, String indexName, Path directory, String confirmation)
+            throws IOException {
+        Path outputFile = Files.writeString(directory.resolve("output"), "");
+        ToolCommandsIT.runCommand(
+                expectedExitCode,
+                createChangesCommand(indexName),
+                "--cursor-file=" + directory.resolve("cursor"),
+                "--exec=exec 2>/dev/null; cat >>'" + outputFile + "' && " + confirmation);
+        return Files.readAllLines(outputFile);
+    }
+
+    private static void indexDocuments(String indexName, int documentCount, String source) throws IOException {
+        String body = IntStream.range(0, documentCount)
+                .mapToObj(id -> "{'index':{'_id':'" + id + "'}}\n" + source + "\n")
+                .collect(Collectors.joining());
+        assertThat(execute("POST /" + indexName + "/_bulk?refresh=true", body)
+                        .required("errors")
+                        .asBoolean())
+                .isFalse();
+    }
+
+    private static void rebuildWithHiddenFields(String indexName, String excludes, int expectedGeneration)
+            throws IOException {
+        String body = "{'mappings':{'_source':{'excludes':[" + excludes + "]}},'confirm_field_changes':['_source']}";
+        // The previous rebuild may not have ended yet.
+        TestCluster.waitFor("the start of the rebuild")
+                .until(() ->
+                        sendRequest("POST /" + indexName + "/_rebuild", body).isSuccessful());
+        TestCluster.waitFor("the cutover")
+                .until(() -> execute("GET /" + indexName + "/_count", "")
+                                .at("/_replication/generation")
+                                .asInt()
+                        == expectedGeneration);
+    }
+
+    private static void checkPageExpired(String indexName, JsonNode page) throws IOException {
+        checkExpired("GET /" + indexName + "/_changes?cursor="
+                + page.required("cursor").asString());
+        checkExpired("GET /" + indexName + "/_changes?after_seq_no=" + page.required("cursor_seq_no"));
     }
 
     private static void checkExpired(String requestLine) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tidemark.tools;
 
 import java.math.BigDecimal;
+import java.util.Set;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
@@ -53,9 +54,14 @@ public final class LiteralJson {
      * object, stays unparsed text in a POJO node.
      */
     public static JsonNode readTree(String text, int sourceDepth) {
+        return readTree(text, sourceDepth, Set.of("_source"));
+    }
+
+    /** Keeps the objects in the properties {@code sourceNames} at {@code sourceDepth} as unparsed text. */
+    public static JsonNode readTree(String text, int sourceDepth, Set<String> sourceNames) {
         try (JsonParser parser = MAPPER.createParser(text.toCharArray())) {
             parser.nextToken();
-            JsonNode tree = readValue(parser, text, sourceDepth);
+            JsonNode tree = readValue(parser, text, sourceDepth, sourceNames);
             if (parser.nextToken() != null) {
                 throw new StreamReadException(parser, "unexpected content after the first value");
             }
@@ -65,24 +71,27 @@ public final class LiteralJson {
 
     /** Reads the value at the current token. */
     public static JsonNode readValue(JsonParser parser) {
-        return readValue(parser, "", 0);
+        return readValue(parser, "", 0, Set.of());
     }
 
-    private static JsonNode readValue(JsonParser parser, String text, int sourceDepth) {
+    private static JsonNode readValue(JsonParser parser, String text, int sourceDepth, Set<String> sourceNames) {
         return switch (parser.currentToken()) {
             case START_OBJECT -> {
                 ObjectNode object = NODES.objectNode();
                 for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-                    boolean isSource =
-                            parser.nextToken() == JsonToken.START_OBJECT && sourceDepth == 1 && name.equals("_source");
-                    object.set(name, isSource ? readText(parser, text) : readValue(parser, text, sourceDepth - 1));
+                    boolean isSource = parser.nextToken() == JsonToken.START_OBJECT
+                            && sourceDepth == 1
+                            && sourceNames.contains(name);
+                    object.set(
+                            name,
+                            isSource ? readText(parser, text) : readValue(parser, text, sourceDepth - 1, sourceNames));
                 }
                 yield object;
             }
             case START_ARRAY -> {
                 ArrayNode array = NODES.arrayNode();
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    array.add(readValue(parser, text, sourceDepth - 1));
+                    array.add(readValue(parser, text, sourceDepth - 1, sourceNames));
                 }
                 yield array;
             }

@@ -12,7 +12,6 @@ import dev.tidemark.query.SourceFilter;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.apache.lucene.util.BytesRefBuilder;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,11 +30,6 @@ final class ChangeBatch {
     final long firstSeqNo;
     final long lastSeqNo;
 
-    final long epochId;
-
-    /** By index id: the {@code _source} filters with which the region served this batch. */
-    final Map<Long, List<SourceFilter>> mappingFilters;
-
     private final int recordCount;
     private final long[] seqNos;
     private final long[] indexIds;
@@ -47,9 +41,7 @@ final class ChangeBatch {
     private final int[] keyOffsets;
     private final int[] bodyOffsets;
 
-    ChangeBatch(Batch batch, long epochId, Map<Long, List<SourceFilter>> mappingFilters) {
-        this.epochId = epochId;
-        this.mappingFilters = mappingFilters;
+    ChangeBatch(Batch batch) {
         List<LogRecord> records = batch.decodeRecords();
         List<DocumentRecord> documents = records.stream()
                 .filter(DocumentRecord.class::isInstance)

@@ -9,125 +9,176 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.query.SourceFilter;
-import dev.tidemark.transport.RoleContext;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The batches that this gateway has fetched last. Consumers near each other share the fetch and the rendering. Thread-safe. */
+/**
+ * The batches that this gateway has fetched last. Consumers near each other share the fetch and the rendering. A batch can grow by two
+ * orders of magnitude when it is rendered, so that happens only once a page needs it. Thread-safe.
+ */
 final class ChangeCache {
     private static final long MAX_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 64 << 20);
 
-    /** The heap of a fetch before its batches enter the cache. The request that starts the fetch reserves it. */
+    /** The heap of the batches of one fetch. The request that starts the fetch reserves it until it has read them. */
     private static final int FETCH_BYTES = 2 << 20;
 
     private record FetchKey(long afterSeqNo, long lastEpochId) {}
 
-    private final RoleContext context;
+    private final String region;
+    private final BiFunction<BatchRequest, History, CompletableFuture<BatchPage>> pageFetcher;
     private final Executor workers;
 
     // All guarded by this.
-    private final NavigableMap<Long, ChangeBatch> batchesByLastSeqNo = new TreeMap<>();
-    private final Deque<ChangeBatch> evictionOrder = new ArrayDeque<>();
-    private final Map<FetchKey, CompletableFuture<List<ChangeBatch>>> fetches = new HashMap<>();
+    private final NavigableMap<Long, FetchedBatch> batchesByLastSeqNo = new TreeMap<>();
+    private final SequencedSet<FetchedBatch> evictionOrder = new LinkedHashSet<>();
+    private final Map<FetchedBatch, ChangeBatch> renderedBatches = new HashMap<>();
+    private final Map<FetchKey, CompletableFuture<List<FetchedBatch>>> fetches = new HashMap<>();
     private long heapBytes;
 
-    ChangeCache(RoleContext context, Executor workers) {
-        this.context = context;
+    ChangeCache(
+            String region,
+            BiFunction<BatchRequest, History, CompletableFuture<BatchPage>> pageFetcher,
+            Executor workers) {
+        this.region = region;
+        this.pageFetcher = pageFetcher;
         this.workers = workers;
     }
 
     /** Returns the batch of {@code history} that holds the record after {@code afterSeqNo}, if it is cached. */
-    synchronized @Nullable ChangeBatch findBatch(long afterSeqNo, History history) {
-        Map.Entry<Long, ChangeBatch> entry = batchesByLastSeqNo.higherEntry(afterSeqNo);
-        ChangeBatch batch = entry == null ? null : entry.getValue();
-        return batch != null
-                        && batch.firstSeqNo <= afterSeqNo + 1
-                        && batch.epochId == history.findEpochId(batch.lastSeqNo)
-                ? batch
+    synchronized @Nullable FetchedBatch findBatch(long afterSeqNo, History history) {
+        Map.Entry<Long, FetchedBatch> entry = batchesByLastSeqNo.higherEntry(afterSeqNo);
+        FetchedBatch fetched = entry == null ? null : entry.getValue();
+        return fetched != null
+                        && fetched.batch.firstSeqNo() <= afterSeqNo + 1
+                        && fetched.epochId == history.findEpochId(fetched.batch.lastSeqNo())
+                ? fetched
                 : null;
     }
 
-    /** Returns consecutive batches from the record after {@code afterSeqNo} on, which {@code watermark} covers. They may end past it. */
-    synchronized CompletableFuture<List<ChangeBatch>> fetchBatches(
-            long afterSeqNo, long watermark, Catalog catalog, LongConsumer memoryReserver) {
+    /**
+     * Passes consecutive batches to {@code batchConsumer}, on a worker. They begin with the record after {@code afterSeqNo}, which
+     * {@code watermark} covers, and may end past it.
+     */
+    synchronized CompletableFuture<Void> fetchBatches(
+            long afterSeqNo,
+            long watermark,
+            Catalog catalog,
+            LongConsumer memoryReserver,
+            Consumer<List<FetchedBatch>> batchConsumer) {
         History history = catalog.history();
         FetchKey key = new FetchKey(afterSeqNo, history.getLastEpochId());
-        CompletableFuture<List<ChangeBatch>> running = fetches.get(key);
+        CompletableFuture<List<FetchedBatch>> running = fetches.get(key);
         if (running != null) {
-            return running;
+            return running.thenAcceptAsync(batchConsumer, workers);
         }
         memoryReserver.accept(FETCH_BYTES);
-        ChangeBatch previous = findBatch(afterSeqNo - 1, history);
+        FetchedBatch previous = findBatch(afterSeqNo - 1, history);
         BatchRequest request =
                 new BatchRequest(afterSeqNo, watermark, previous == null && afterSeqNo < catalog.seqNo());
-        CompletableFuture<List<ChangeBatch>> fetch = new RelayLogRead(context, request, history)
-                .fetchPage()
+        CompletableFuture<List<FetchedBatch>> fetch = pageFetcher
+                .apply(request, history)
                 .thenApplyAsync(
                         page -> addBatches(
                                 page,
                                 history,
                                 previous != null
-                                        ? previous.mappingFilters
-                                        : collectMappingFilters(Objects.requireNonNullElse(page.catalog(), catalog))),
+                                        ? previous.visibilities
+                                        : collectVisibilities(Objects.requireNonNullElse(page.catalog(), catalog))),
                         workers);
         fetches.put(key, fetch);
-        return fetch.whenComplete((_, _) -> {
-            removeFetch(key);
-            memoryReserver.accept(-FETCH_BYTES);
-        });
+        return fetch.whenComplete((_, _) -> removeFetch(key))
+                .thenAcceptAsync(batchConsumer, workers)
+                .whenComplete((_, _) -> memoryReserver.accept(-FETCH_BYTES));
     }
 
     private synchronized void removeFetch(FetchKey key) {
         fetches.remove(key);
     }
 
-    private List<ChangeBatch> addBatches(
-            BatchPage page, History history, Map<Long, List<SourceFilter>> initialFilters) {
-        List<ChangeBatch> batches = new ArrayList<>();
-        Map<Long, List<SourceFilter>> filters = initialFilters;
+    private List<FetchedBatch> addBatches(
+            BatchPage page, History history, Map<Long, SourceVisibility> initialVisibilities) {
+        List<FetchedBatch> batches = new ArrayList<>();
+        Map<Long, SourceVisibility> visibilities = initialVisibilities;
         for (Batch batch : page.batches()) {
-            filters = batch.findCatalog().map(this::collectMappingFilters).orElse(filters);
-            batches.add(new ChangeBatch(batch, history.findEpochId(batch.lastSeqNo()), filters));
+            Map<Long, SourceVisibility> previous = visibilities;
+            visibilities = batch.findCatalog().map(this::collectVisibilities).orElse(previous);
+            batches.add(addBatch(
+                    new FetchedBatch(batch, history.findEpochId(batch.lastSeqNo()), previous, visibilities), history));
         }
-        cacheBatches(batches);
         return batches;
     }
 
-    private synchronized void cacheBatches(List<ChangeBatch> batches) {
-        for (ChangeBatch batch : batches) {
-            batchesByLastSeqNo.put(batch.lastSeqNo, batch);
-            evictionOrder.addLast(batch);
-            heapBytes += batch.getHeapBytes();
+    /** Returns the cached batch of the same records, which may be rendered already, or else {@code fetched}. */
+    private synchronized FetchedBatch addBatch(FetchedBatch fetched, History history) {
+        FetchedBatch cached = findBatch(fetched.batch.firstSeqNo() - 1, history);
+        if (cached != null && cached.batch.lastSeqNo() == fetched.batch.lastSeqNo()) {
+            return cached;
         }
-        while (heapBytes > MAX_BYTES) {
-            ChangeBatch oldest = evictionOrder.removeFirst();
-            batchesByLastSeqNo.remove(oldest.lastSeqNo, oldest);
-            heapBytes -= oldest.getHeapBytes();
+        batchesByLastSeqNo.put(fetched.batch.lastSeqNo(), fetched);
+        evictionOrder.add(fetched);
+        addHeapBytes(fetched.getHeapBytes());
+        return fetched;
+    }
+
+    /** Returns the changes of {@code fetched}. Unless they are cached, it reserves the heap for rendering them, which can throw status 429. */
+    ChangeBatch renderBatch(FetchedBatch fetched, LongConsumer memoryReserver) {
+        synchronized (fetched) {
+            ChangeBatch changes = findRenderedBatch(fetched);
+            if (changes == null) {
+                long byteCount = fetched.estimateRenderingBytes();
+                memoryReserver.accept(byteCount);
+                changes = new ChangeBatch(fetched.batch);
+                addRenderedBatch(fetched, changes);
+                memoryReserver.accept(-byteCount);
+            }
+            return changes;
         }
     }
 
-    private Map<Long, List<SourceFilter>> collectMappingFilters(Catalog catalog) {
-        Map<Long, List<SourceFilter>> filters = new HashMap<>();
+    private synchronized @Nullable ChangeBatch findRenderedBatch(FetchedBatch fetched) {
+        return renderedBatches.get(fetched);
+    }
+
+    private synchronized void addRenderedBatch(FetchedBatch fetched, ChangeBatch changes) {
+        if (evictionOrder.contains(fetched)) {
+            renderedBatches.put(fetched, changes);
+            addHeapBytes(changes.getHeapBytes());
+        }
+    }
+
+    private void addHeapBytes(long byteCount) {
+        heapBytes += byteCount;
+        while (heapBytes > MAX_BYTES) {
+            FetchedBatch oldest = evictionOrder.removeFirst();
+            batchesByLastSeqNo.remove(oldest.batch.lastSeqNo(), oldest);
+            ChangeBatch changes = renderedBatches.remove(oldest);
+            heapBytes -= oldest.getHeapBytes() + (changes == null ? 0 : changes.getHeapBytes());
+        }
+    }
+
+    private Map<Long, SourceVisibility> collectVisibilities(Catalog catalog) {
+        Map<Long, SourceVisibility> visibilities = new HashMap<>();
         for (IndexMetadata index : catalog.indexes()) {
-            List<SourceFilter> indexFilters =
-                    listMappingFilters(index, context.node().region());
-            if (!indexFilters.isEmpty()) {
-                filters.put(index.id(), indexFilters);
+            List<SourceFilter> filters = listMappingFilters(index, region);
+            if (!filters.isEmpty()) {
+                visibilities.put(index.id(), SourceVisibility.fromFilters(filters));
             }
         }
-        return filters;
+        return visibilities;
     }
 
     /** Returns the {@code _source} filters of the generations that are active and pending in {@code region}. */

@@ -12,39 +12,60 @@ import java.util.Base64;
  *
  * @param indexStartSeqNo the index's {@link IndexMetadata#getStartSeqNo}, which a restore changes
  * @param epochId the epoch of {@code seqNo}; 0 for a position from {@code after_seq_no} that no region has confirmed yet
+ * @param visibilityFingerprint the {@link SourceVisibility#fingerprint} of the consumer's documents, if it is known
  */
-record ChangeCursor(long indexStartSeqNo, long seqNo, long epochId) {
+record ChangeCursor(long indexStartSeqNo, long seqNo, long epochId, long visibilityFingerprint) {
     private static final byte FORMAT_VERSION = 1;
-    private static final int CHECKSUM_OFFSET = 1 + 3 * Long.BYTES;
-    private static final int ENCODED_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
+
+    /** Adds {@code visibilityFingerprint}. Needs cluster version 0.5. */
+    private static final byte FINGERPRINT_FORMAT_VERSION = 2;
+
+    private static final int ENCODED_BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
+
+    ChangeCursor(long indexStartSeqNo, long seqNo, long epochId) {
+        this(indexStartSeqNo, seqNo, epochId, SourceVisibility.UNKNOWN_FINGERPRINT);
+    }
 
     static ChangeCursor decodeCursor(String text) {
         byte[] bytes = Base64.getUrlDecoder().decode(text);
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        if (bytes.length != ENCODED_BYTES
-                || buffer.get() != FORMAT_VERSION
-                || buffer.getInt(CHECKSUM_OFFSET) != computeChecksum(bytes)) {
+        boolean hasFingerprint = bytes.length == ENCODED_BYTES + Long.BYTES;
+        if ((bytes.length != ENCODED_BYTES && !hasFingerprint)
+                || buffer.get() != (hasFingerprint ? FINGERPRINT_FORMAT_VERSION : FORMAT_VERSION)
+                || buffer.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
             throw new IllegalArgumentException("expected the [cursor] of an earlier response");
         }
-        return new ChangeCursor(buffer.getLong(), buffer.getLong(), buffer.getLong());
+        return new ChangeCursor(
+                buffer.getLong(),
+                buffer.getLong(),
+                buffer.getLong(),
+                hasFingerprint ? buffer.getLong() : SourceVisibility.UNKNOWN_FINGERPRINT);
     }
 
     String encodeCursor() {
-        ByteBuffer buffer = ByteBuffer.allocate(ENCODED_BYTES)
-                .put(FORMAT_VERSION)
+        boolean hasFingerprint = visibilityFingerprint != SourceVisibility.UNKNOWN_FINGERPRINT;
+        ByteBuffer buffer = ByteBuffer.allocate(ENCODED_BYTES + (hasFingerprint ? Long.BYTES : 0))
+                .put(hasFingerprint ? FINGERPRINT_FORMAT_VERSION : FORMAT_VERSION)
                 .putLong(indexStartSeqNo)
                 .putLong(seqNo)
                 .putLong(epochId);
+        if (hasFingerprint) {
+            buffer.putLong(visibilityFingerprint);
+        }
         buffer.putInt(computeChecksum(buffer.array()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(buffer.array());
     }
 
     private static int computeChecksum(byte[] bytes) {
-        return (int) Checksums.computeCrc32c(bytes, 0, CHECKSUM_OFFSET);
+        return (int) Checksums.computeCrc32c(bytes, 0, bytes.length - Integer.BYTES);
     }
 
     ChangeCursor advanceTo(long newSeqNo, History history) {
-        return new ChangeCursor(indexStartSeqNo, newSeqNo, history.findEpochId(newSeqNo));
+        return new ChangeCursor(indexStartSeqNo, newSeqNo, history.findEpochId(newSeqNo), visibilityFingerprint);
+    }
+
+    ChangeCursor withVisibilityFingerprint(long fingerprint) {
+        return new ChangeCursor(indexStartSeqNo, seqNo, epochId, fingerprint);
     }
 
     /** Throws status 410 if {@code history} contradicts this position. A region that is only behind it may lack its epoch. */

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.changes;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.query.JsonOutput;
@@ -34,6 +35,7 @@ final class ChangePage {
     private final long startNanos;
     private final ChangeCursor start;
     private final BytesRefBuilder json = new BytesRefBuilder();
+    private SourceVisibility visibility = SourceVisibility.ALL;
     private long seqNo;
     private int changeCount;
 
@@ -63,23 +65,25 @@ final class ChangePage {
         }
         IndexMetadata index = catalog.getIndex(query.indexName());
         start.checkIndex(index);
+        visibility = SourceVisibility.fromFilters(
+                ChangeCache.listMappingFilters(index, feed.context().node().region()));
+        if (start.visibilityFingerprint() != SourceVisibility.UNKNOWN_FINGERPRINT) {
+            checkVisibility(start.visibilityFingerprint() == visibility.fingerprint());
+        }
         return feed.probes().probeShards(index, session).thenComposeAsync(_ -> scanLog(index), feed.workers());
     }
 
     private CompletableFuture<ChangePage> scanLog(IndexMetadata index) {
         while (!isComplete()) {
-            ChangeBatch batch = feed.cache().findBatch(seqNo, catalog.history());
+            FetchedBatch batch = feed.cache().findBatch(seqNo, catalog.history());
             if (batch == null) {
                 return feed.cache()
-                        .fetchBatches(seqNo, watermark, catalog, memoryReserver)
-                        .thenComposeAsync(
-                                batches -> {
-                                    for (int i = 0; i < batches.size() && !isComplete(); i++) {
-                                        appendChanges(batches.get(i), index);
-                                    }
-                                    return scanLog(index);
-                                },
-                                feed.workers());
+                        .fetchBatches(seqNo, watermark, catalog, memoryReserver, batches -> {
+                            for (int i = 0; i < batches.size() && !isComplete(); i++) {
+                                appendChanges(batches.get(i), index);
+                            }
+                        })
+                        .thenComposeAsync(_ -> scanLog(index), feed.workers());
             }
             appendChanges(batch, index);
         }
@@ -98,12 +102,22 @@ final class ChangePage {
         return feed.context().loop().getNanoTime() - startNanos > duration.toNanos();
     }
 
-    private void appendChanges(ChangeBatch batch, IndexMetadata index) {
+    private void appendChanges(FetchedBatch fetched, IndexMetadata index) {
+        ChangeBatch batch = feed.cache().renderBatch(fetched, memoryReserver);
         if (batch.skipsPosition(seqNo)) {
             throw ChangeCursor.createLostHistoryError(seqNo);
         }
+        // A consumer that starts at the creation of the index has no documents yet.
+        if (seqNo == start.seqNo()
+                && start.visibilityFingerprint() == SourceVisibility.UNKNOWN_FINGERPRINT
+                && seqNo != index.id()) {
+            checkVisibility(fetched.getVisibility(index.id(), seqNo).fingerprint() == visibility.fingerprint());
+        }
+        // A mapping may expose a field only because its secret values have been replaced, so the earlier ones are never
+        // returned.
+        checkVisibility(visibility.hidesAllOf(fetched.getVisibility(index.id(), batch.lastSeqNo)));
         int previousLength = json.length();
-        List<SourceFilter> filters = query.source().enabled() ? listFilters(batch, index) : List.of();
+        List<SourceFilter> filters = query.source().enabled() ? listFilters() : List.of();
         Runnable deadlineCheck = this::checkDeadline;
         int changeIndex = batch.findChangeAfter(seqNo);
         for (; changeIndex < batch.getChangeCount() && !isFull(); changeIndex++) {
@@ -118,14 +132,16 @@ final class ChangePage {
         memoryReserver.accept((long) HEAP_BYTES_PER_BYTE * (json.length() - previousLength));
     }
 
-    /** A field that was hidden when it was written stays so: a mapping may expose it only because its secret values have been replaced. */
-    private List<SourceFilter> listFilters(ChangeBatch batch, IndexMetadata index) {
-        String region = feed.context().node().region();
-        return Stream.of(
-                        batch.mappingFilters.getOrDefault(index.id(), List.of()),
-                        ChangeCache.listMappingFilters(index, region),
-                        List.of(query.source()))
-                .flatMap(List::stream)
+    /** Unless {@code isCompatible}, the sources of this page would not bring the consumer's documents to those of the index. */
+    private void checkVisibility(boolean isCompatible) {
+        if (!isCompatible && query.source().enabled()) {
+            throw ChangeCursor.createExpiredError("the hidden fields of [" + query.indexName() + "] in region ["
+                    + feed.context().node().region() + "] differ from those at or after seq_no " + start.seqNo());
+        }
+    }
+
+    private List<SourceFilter> listFilters() {
+        return Stream.concat(visibility.filters().stream(), Stream.of(query.source()))
                 .filter(SourceFilter::hasPatterns)
                 .distinct()
                 .toList();
@@ -145,7 +161,14 @@ final class ChangePage {
     }
 
     ChangeCursor getCursor() {
-        return seqNo > watermark ? start : start.advanceTo(seqNo, catalog.history());
+        if (seqNo > watermark) {
+            return start;
+        }
+        return start.advanceTo(seqNo, catalog.history())
+                .withVisibilityFingerprint(
+                        catalog.supports(ClusterVersion.V0_5)
+                                ? visibility.fingerprint()
+                                : SourceVisibility.UNKNOWN_FINGERPRINT);
     }
 
     /** Writes the properties of the response. Must be called at most once. */

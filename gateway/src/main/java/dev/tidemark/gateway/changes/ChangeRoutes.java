@@ -28,7 +28,10 @@ public final class ChangeRoutes {
                 reader,
                 protocol,
                 workers,
-                new ChangeCache(context, workers),
+                new ChangeCache(
+                        context.node().region(),
+                        (request, history) -> new RelayLogRead(context, request, history).fetchPage(),
+                        workers),
                 new ShardProbes(),
                 new WatermarkMonitor(new RegionWaiter(reader, context.loop()), context.loop()),
                 Counter.builder("tidemark.changes.sent")

@@ -8,7 +8,6 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.record.Tick;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ChangeCursorTest {
@@ -31,10 +30,18 @@ class ChangeCursorTest {
     @Test
     void recognizesPositionsThatARestoreHasSkipped() {
         Tick tick = new Tick(5_000, 9, 1);
-        ChangeBatch batch = new ChangeBatch(
-                new Batch(101, 5_000, tick, RecordCodec.encodeRecords(List.of(tick), false)), 8, Map.of());
+        ChangeBatch batch =
+                new ChangeBatch(new Batch(101, 5_000, tick, RecordCodec.encodeRecords(List.of(tick), false)));
         assertThat(batch.skipsPosition(100)).isFalse();
         assertThat(batch.skipsPosition(101)).isTrue();
+    }
+
+    @Test
+    void readsBothFormatVersions() {
+        ChangeCursor cursor = new ChangeCursor(3, 100, -7);
+        assertThat(cursor.encodeCursor()).startsWith("AQ").hasSize(39);
+        ChangeCursor newCursor = cursor.withVisibilityFingerprint(SourceVisibility.ALL.fingerprint());
+        assertThat(ChangeCursor.decodeCursor(newCursor.encodeCursor())).isEqualTo(newCursor);
     }
 
     @Test

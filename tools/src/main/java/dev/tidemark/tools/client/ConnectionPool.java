@@ -73,7 +73,10 @@ final class ConnectionPool {
         if (gateway.getHost() == null
                 || gateway.getUserInfo() != null
                 || !(secure || "http".equals(gateway.getScheme()))) {
-            throw new IllegalArgumentException("expected a URL such as http://127.0.0.1:9200, got [" + gateway + "]");
+            throw new IllegalArgumentException("expected a URL such as http://127.0.0.1:9200, got "
+                    + (gateway.toString().contains("@")
+                            ? "one with [@]; pass the API key in TIDEMARK_API_KEY"
+                            : "[" + gateway + "]"));
         }
         this.loop = loop;
         this.gateway = gateway;

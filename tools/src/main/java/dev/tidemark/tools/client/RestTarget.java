@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
 
 /**
  * Equivalent gateways, of which a request goes to the one with the fewest outstanding requests; ties rotate. A request
@@ -116,6 +117,23 @@ public final class RestTarget {
             }
             sleepBeforeRetry(attempt);
         }
+    }
+
+    /** Also passes the first failure to {@code log}, so that a wrong URL shows at once. */
+    public RestResponse executeWithRetries(RestRequest request, Duration retryTimeout, Consumer<String> log)
+            throws IOException {
+        String failure;
+        try {
+            RestResponse response = execute(request);
+            if (!isRetryable(response.status())) {
+                return response;
+            }
+            failure = response.describe();
+        } catch (RequestFailedException e) {
+            failure = e.getMessage();
+        }
+        log.accept(failure + "; retrying for " + retryTimeout.toSeconds() + " s");
+        return executeWithRetries(request, retryTimeout);
     }
 
     public static boolean isRetryable(int status) {
