@@ -24,7 +24,7 @@ asks for `--type`:
 - Numbers may be lists, as `38,40` and `12,305,417` may. One value such as `20,00`, `1,250.50` or `$1,250` settles it.
 - The values look like dates of an unknown format.
 
-A row is rejected if it has a fraction in an integer field, or an integer that its `double` field would round. A cell such as
+A row is rejected if it has a fraction in an integer field, an integer that its `double` or `float` field would round, or a value that its `scaled_float` would round by more than four ulps. A cell such as
 `01067` or `12E3` stays that text in the `_source` of a numeric field, and JSON numbers keep their notation.
 
 ## CSV
@@ -41,8 +41,8 @@ A row is rejected if it has a fraction in an integer field, or an integer that i
 | Dates | ISO 8601, `2024/01/31`, `31.01.2024`, `31/01/2024`, `1/31/2024`, `31 Jan 2024`, `Jan 31, 2024`, each with an optional time, and the formats of HTTP, JavaScript and `asctime`. A time without an offset is in UTC. `09:00-05:00` or `09:00 -11` may be a time range, so it needs a `T`, seconds or `--date-format`. `01.02.2024` has the day first, unless the option says otherwise. | `--date-order dmy\|mdy`, `--date-format dd.MM.yy` |
 
 The first rows decide each column's format of numbers and dates. If they leave it open, as `1.234` or `01/02/2024` alone
-does, `load` stops before it writes and names the line, the value and the option. A field whose mapping has its own
-`format` is sent as it is. A JSON string is converted like a cell only if the server cannot parse it, or would read another date than `--date-format`; under a pattern
+does, `load` stops before it writes and names the line, the value and the option. In a field whose mapping has another
+`format` than the default, a value is converted if it has the pattern of `--date-format`, or with `--date-order` if it has day, month and a four-digit year or the `format` has the other order. Any other is sent as it is. A JSON string is converted like a cell only if the server cannot parse it, or would read another date than `--date-format`; under a pattern
 of digits, such as `yyyyMMdd`, so is a JSON number. A pattern such as `MM.dd.yyyy` disables the built-in format with day and month swapped, unless `--date-order` names that. A cell of 13 digits is epoch milliseconds.
 
 ### Ambiguous files

@@ -1,5 +1,6 @@
 package dev.tidemark.tools.load;
 
+import dev.tidemark.mapping.FieldType;
 import dev.tidemark.tools.load.ValueFormats.ValueFormat;
 import java.math.BigDecimal;
 import java.util.Collections;
@@ -20,12 +21,14 @@ import tools.jackson.databind.node.StringNode;
  *
  * @param ambiguityOption the option that chooses between the formats
  * @param datePattern the value of {@code --date-format}, if {@code type} is {@code date}
+ * @param scalingFactor that of a {@code scaled_float}, or 0
  */
 record ColumnConverter(
         String type,
         List<ValueFormat> formats,
         String ambiguityOption,
-        @Nullable String datePattern) {
+        @Nullable String datePattern,
+        double scalingFactor) {
     private static final Set<String> MISSING_VALUES =
             Set.of("", "na", "n/a", "#n/a", "null", "none", "nan", "-", "\\n");
     private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
@@ -35,24 +38,30 @@ record ColumnConverter(
     private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}(T\\d{2}:[\\d:.+Z-]+)?");
     private static final Pattern NUMERIC_DATE_PATTERN = Pattern.compile("(?!.*MMM)[yuMdDHmsS\\[\\]]+");
 
-    /** Returns nothing for a type whose cells are sent as they are. */
-    static Optional<ColumnConverter> create(String type, InputOptions options) {
+    /** Returns nothing for a type whose values are sent as they are. The switch has no default, so that a new type needs a rule. */
+    static Optional<ColumnConverter> create(FieldType type, double scalingFactor, InputOptions options) {
+        String name = type.getName();
         return Optional.ofNullable(
                 switch (type) {
-                    case "long", "integer", "short", "byte", "double", "float" ->
+                    case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, SCALED_FLOAT, RANK_FEATURE ->
                         new ColumnConverter(
-                                type,
+                                name,
                                 ValueFormats.listNumberFormats(options),
                                 "--decimal-separator point or comma",
-                                null);
-                    case "date" ->
+                                null,
+                                scalingFactor);
+                    case DATE ->
                         new ColumnConverter(
-                                type,
+                                name,
                                 ValueFormats.listDateFormats(options),
                                 "--date-order dmy or mdy",
-                                options.dateFormat);
-                    case "boolean" -> new ColumnConverter(type, List.of(ValueFormats::parseBoolean), "", null);
-                    default -> null;
+                                options.dateFormat,
+                                0);
+                    case BOOLEAN -> new ColumnConverter(name, List.of(ValueFormats::parseBoolean), "", null, 0);
+                    case GEO_POINT ->
+                        new ColumnConverter(name, List.of(text -> ValueFormats.parsePoint(text, options)), "", null, 0);
+                    // The server rejects a vector that is not a JSON array of numbers.
+                    case TEXT, KEYWORD, KNN_VECTOR -> null;
                 });
     }
 
@@ -92,12 +101,15 @@ record ColumnConverter(
 
     /** Strings that are all in JSON's number syntax have a decimal point, unless an option says otherwise. */
     ColumnConverter narrowToJsonStrings(List<String> texts) {
-        return !type.equals("date") && texts.stream().allMatch(ColumnConverter::isPlainNumber)
+        return !type.equals("date")
+                        && !type.equals("geo_point")
+                        && texts.stream().allMatch(ColumnConverter::isPlainNumber)
                 ? new ColumnConverter(
                         type,
                         List.of(text -> isPlainNumber(text) ? formats.getFirst().parseValue(text) : Optional.empty()),
                         ambiguityOption,
-                        datePattern)
+                        datePattern,
+                        scalingFactor)
                 : narrowTo(texts);
     }
 
@@ -116,7 +128,8 @@ record ColumnConverter(
                         .mapToObj(formats::get)
                         .toList(),
                 ambiguityOption,
-                datePattern);
+                datePattern,
+                scalingFactor);
     }
 
     /** Returns the distinct values that {@code text} may mean. */
@@ -150,9 +163,11 @@ record ColumnConverter(
         if (readings.isEmpty()) {
             String reason = "is not a " + type + " in this field's format";
             throw new IllegalArgumentException("[" + text + "] "
-                    + (type.equals("date")
-                            ? ValueFormats.describeTimeRange(text).orElse(reason + "; see --date-format")
-                            : reason));
+                    + switch (type) {
+                        case "date" -> ValueFormats.describeTimeRange(text).orElse(reason + "; see --date-format");
+                        case "geo_point" -> "may have a decimal comma; write a geo_point as [48.0,11.5]";
+                        default -> reason;
+                    });
         }
         checkPrecision(readings.getFirst());
         // The server indexes the number of a string, and the source keeps a code such as 01067 or 12E3.
@@ -175,7 +190,7 @@ record ColumnConverter(
         }
         String text = value.asString();
         if ((ISO_DATE.matcher(text).matches() && !ValueFormats.swapsDayAndMonth(datePattern, "uuuu-M-d"))
-                || !canRead(value)) {
+                || (!canRead(value) && !type.equals("geo_point"))) {
             return value;
         }
         JsonNode converted = convertCell(text);
@@ -190,9 +205,34 @@ record ColumnConverter(
             throw new IllegalArgumentException(
                     "[" + value + "] has a fraction, but the field's type is " + type + "; map it as double");
         }
-        if (value.isNumber() && type.equals("double") && isRoundedByDouble(value)) {
+        if (value.isNumber() && (type.equals("double") || scalingFactor > 0) && isRoundedByDouble(value)) {
             throw new IllegalArgumentException(
-                    "[" + value + "] has more digits than the type double holds; map it as long or keyword");
+                    "[" + value + "] has more digits than the type " + type + " holds; map it as long or keyword");
         }
+        if (value.isNumber() && type.equals("float") && isRoundedByFloat(value)) {
+            throw new IllegalArgumentException(
+                    "[" + value + "] has more digits than the type float holds; map it as double or long");
+        }
+        if (value.isNumber()
+                && scalingFactor > 0
+                && isRoundedByScale(value.decimalValue().doubleValue())) {
+            throw new IllegalArgumentException("[" + value + "] would be rounded by the [scaling_factor] "
+                    + scalingFactor + "; round it in the file, or map it as double");
+        }
+    }
+
+    /** Like {@link #isRoundedByDouble}. A fraction counts too if a float of its magnitude has none. */
+    private static boolean isRoundedByFloat(JsonNode number) {
+        float rounded = number.decimalValue().floatValue();
+        if (Math.ulp(rounded) < 1 || Float.isInfinite(rounded)) {
+            return false;
+        }
+        BigDecimal stored = isLong(number) ? new BigDecimal(rounded) : new BigDecimal(Float.toString(rounded));
+        return stored.compareTo(number.decimalValue()) != 0;
+    }
+
+    /** Tolerates the error of a computed double, such as 0.30000000000000004. */
+    private boolean isRoundedByScale(double value) {
+        return Math.abs((double) Math.round(value * scalingFactor) / scalingFactor - value) > 4 * Math.ulp(value);
     }
 }

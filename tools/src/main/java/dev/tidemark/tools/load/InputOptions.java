@@ -92,6 +92,13 @@ public final class InputOptions {
     @Nullable
     String dateFormat;
 
+    /** Returns whether an option says how the file writes the values of the field type {@code type}. */
+    boolean hasFormatFor(String type) {
+        return type.equals("date")
+                ? dateOrder != null || dateFormat != null
+                : decimalSeparator != null && !type.equals("boolean");
+    }
+
     public boolean hasFieldTypes() {
         return !typesByPath.isEmpty();
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.tools.load;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.mapping.FieldType;
 import dev.tidemark.tools.load.FieldSample.Value;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -137,7 +138,7 @@ final class MappingProposal {
     private Optional<String> findNumberType(FieldSample field) {
         List<String> texts = field.listTexts();
         boolean isId = ID_NAME.matcher(field.path()).matches() || field.path().equals(file.getOptions().idField);
-        ColumnConverter converter = createConverter("double").narrowTo(texts);
+        ColumnConverter converter = createConverter(FieldType.DOUBLE).narrowTo(texts);
         Predicate<Value> isNumber = value -> value.json().isNumber() || converter.canRead(value.json());
         if (isId && (file.isCsv() ? !field.values().stream().allMatch(isNumber) : !texts.isEmpty())) {
             return Optional.empty();
@@ -178,7 +179,7 @@ final class MappingProposal {
     }
 
     private Optional<String> findDateType(FieldSample field) {
-        ColumnConverter converter = createConverter("date").narrowTo(field.listTexts());
+        ColumnConverter converter = createConverter(FieldType.DATE).narrowTo(field.listTexts());
         Optional<Value> unreadable = field.listPresentStrings().stream()
                 .filter(value -> !converter.canRead(value.json()))
                 .findFirst();
@@ -193,8 +194,8 @@ final class MappingProposal {
                 : Optional.empty();
     }
 
-    private ColumnConverter createConverter(String type) {
-        return ColumnConverter.create(type, file.getOptions()).orElseThrow();
+    private ColumnConverter createConverter(FieldType type) {
+        return ColumnConverter.create(type, 0, file.getOptions()).orElseThrow();
     }
 
     /** Returns whether all values are of {@code type}. If only most are, it reports the first exception. */

@@ -1,8 +1,10 @@
 package dev.tidemark.tools.load;
 
+import dev.tidemark.mapping.FieldType;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,8 +28,9 @@ final class SourceConverter {
     private final Map<String, ColumnConverter> convertersByPath = new HashMap<>();
     private final Map<String, String> currenciesByPath = new HashMap<>();
     private final Set<String> objectPaths = new HashSet<>(Set.of(""));
+    private final Map<String, Set<String>> copyTargetsByPath = new HashMap<>();
+    private final Map<String, MappedDateFormats> dateFormatsByPath = new HashMap<>();
     private final Set<String> mappedPaths = new HashSet<>();
-    private final Set<String> formattedPaths = new HashSet<>();
     private final Set<String> reportedPaths = new HashSet<>();
 
     /** Fails if the first rows leave the format of a field ambiguous. */
@@ -35,6 +38,7 @@ final class SourceConverter {
         this.file = file;
         this.log = log;
         mappings.forEach(root -> addProperties("", root));
+        dateFormatsByPath.values().removeIf(MappedDateFormats::isDefault);
         narrowConverters(FieldSample.createRoot(file.getSample()));
     }
 
@@ -45,19 +49,36 @@ final class SourceConverter {
             for (int dotIndex = path.indexOf('.'); dotIndex >= 0; dotIndex = path.indexOf('.', dotIndex + 1)) {
                 objectPaths.add(path.substring(0, dotIndex));
             }
-            if (mapping.has("format")) {
-                formattedPaths.add(path);
-            } else if (!formattedPaths.contains(path)) {
-                ColumnConverter.create(mapping.path("type").asString(""), file.getOptions())
-                        .ifPresent(converter -> convertersByPath.putIfAbsent(path, converter));
-            }
+            addField(path, mapping);
             addProperties(path, mapping);
+        });
+    }
+
+    private void addField(String path, JsonNode mapping) {
+        // An object has no field type, and the inside of a nested field may have one that is not indexed.
+        FieldType type = FieldType.findType(mapping.path("type").asString("")).orElse(null);
+        if (type == null) {
+            return;
+        }
+        ColumnConverter.create(type, mapping.path("scaling_factor").asDouble(0), file.getOptions())
+                .ifPresent(converter -> convertersByPath.putIfAbsent(path, converter));
+        if (type == FieldType.DATE) {
+            dateFormatsByPath
+                    .computeIfAbsent(path, _ -> new MappedDateFormats(file.getOptions()))
+                    .addFormat(mapping.path("format").asString(MappedDateFormats.DEFAULT_FORMAT));
+        }
+        Set<String> copyTargets = copyTargetsByPath.computeIfAbsent(path, _ -> new LinkedHashSet<>());
+        JsonNode copyTo = mapping.path("copy_to");
+        (copyTo.isString() ? List.of(copyTo) : copyTo).forEach(target -> copyTargets.add(target.asString("")));
+        mapping.path("fields").forEachEntry((name, multiField) -> {
+            copyTargets.add(path + "." + name);
+            addField(path + "." + name, multiField);
         });
     }
 
     private void narrowConverters(FieldSample field) throws IOException {
         ColumnConverter converter = convertersByPath.get(field.path());
-        if (converter != null) {
+        if (converter != null && !dateFormatsByPath.containsKey(field.path())) {
             List<String> texts = field.listTexts();
             converter = file.isCsv() ? converter.narrowTo(texts) : converter.narrowToJsonStrings(texts);
             convertersByPath.put(field.path(), converter);
@@ -117,6 +138,8 @@ final class SourceConverter {
             }
         } else if (converter != null) {
             return convertScalar(path, converter, value);
+        } else if (copyTargetsByPath.containsKey(path)) {
+            checkCopyTargets(path, value);
         } else if (!value.isNull()
                 && !mappedPaths.contains(path)
                 && reportedPaths.size() < MAX_REPORTED_FIELDS
@@ -124,6 +147,27 @@ final class SourceConverter {
             log.accept("field [" + path + "] is not in the mappings: it is stored, but cannot be searched");
         }
         return value;
+    }
+
+    /** A string field keeps its text, so the server must read that text as the options do in each field that receives a copy. */
+    private void checkCopyTargets(String path, JsonNode value) {
+        for (String target : copyTargetsByPath.getOrDefault(path, Set.of())) {
+            ColumnConverter converter = convertersByPath.get(target);
+            if (converter == null || !file.getOptions().hasFormatFor(converter.type())) {
+                continue;
+            }
+            JsonNode converted = convertJsonValue(target, converter, value);
+            if (!converted.equals(value)) {
+                throw new IllegalArgumentException(
+                        "field [" + path + "]: " + value + " means " + converted + ", but the " + converter.type()
+                                + " field [" + target + "] would receive the unconverted text");
+            }
+        }
+    }
+
+    private JsonNode convertJsonValue(String path, ColumnConverter converter, JsonNode value) {
+        MappedDateFormats dateFormats = dateFormatsByPath.get(path);
+        return dateFormats == null ? converter.convertJsonValue(value) : dateFormats.convertValue(value, converter);
     }
 
     private JsonNode convertScalar(String path, ColumnConverter converter, JsonNode value) {
@@ -135,7 +179,9 @@ final class SourceConverter {
             if (conflict.isPresent()) {
                 throw new IllegalArgumentException(conflict.get());
             }
-            return file.isCsv() ? converter.convertCell(value.asString()) : converter.convertJsonValue(value);
+            return file.isCsv() && !dateFormatsByPath.containsKey(path)
+                    ? converter.convertCell(value.asString())
+                    : convertJsonValue(path, converter, value);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("field [" + path + "]: " + e.getMessage(), e);
         }

@@ -59,6 +59,9 @@ final class ValueFormats {
     private static final Pattern TIME_RANGE = Pattern.compile(
             "(?i)(?<![T\\d:])\\d{1,2}:\\d\\d( ?[ap]m)?(-\\d| -\\d\\d(?!\\d))|:\\d\\d( ?[ap]m)? ?-1[3-8]");
 
+    private static final Pattern THREE_INTEGERS = Pattern.compile("[-+\\d ]+(,[-+\\d ]+){2}");
+    private static final Pattern DECIMAL_COMMA = Pattern.compile("[^.]*\\d,\\d[^.]*");
+
     private ValueFormats() {}
 
     /** Says why no built-in format reads {@code text} as a date, if it has a time range. */
@@ -136,7 +139,7 @@ final class ValueFormats {
                 && !builtInPattern.contains("MMM");
     }
 
-    private static DateTimeFormatter createCustomFormat(String pattern) {
+    static DateTimeFormatter createCustomFormat(String pattern) {
         try {
             return new DateTimeFormatterBuilder()
                     .parseCaseInsensitive()
@@ -188,6 +191,15 @@ final class ValueFormats {
         } catch (DateTimeException e) {
             return Optional.empty();
         }
+    }
+
+    /** Keeps the text for the server, unless that may take the digits after a decimal comma for the next coordinate. */
+    static Optional<JsonNode> parsePoint(String text, InputOptions options) {
+        Pattern ambiguousPattern = options.decimalSeparator == null ? THREE_INTEGERS : DECIMAL_COMMA;
+        return options.decimalSeparator != DecimalSeparator.POINT
+                        && ambiguousPattern.matcher(text).matches()
+                ? Optional.empty()
+                : Optional.of(StringNode.valueOf(text));
     }
 
     static Optional<JsonNode> parseBoolean(String text) {
