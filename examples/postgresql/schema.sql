@@ -1,5 +1,5 @@
 -- Each change of a listing adds a row to an outbox, in the same transaction. feed.sh sends the rows to Tidemark.
-CREATE TABLE listings (
+CREATE TABLE IF NOT EXISTS listings (
     id bigint PRIMARY KEY,
     title text NOT NULL,
     price integer NOT NULL,
@@ -7,25 +7,28 @@ CREATE TABLE listings (
 );
 
 -- The version of a row is its external version. A null document is a delete.
-CREATE TABLE listing_outbox (
+CREATE TABLE IF NOT EXISTS listing_outbox (
     version bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     listing_id bigint NOT NULL,
     document jsonb
 );
 
+-- feed.sh moves a row of the outbox here if repeating it cannot succeed.
+CREATE TABLE IF NOT EXISTS listing_rejections (LIKE listing_outbox, reason text NOT NULL);
+
 -- It runs after the change, while the transaction has the lock of the listing, so each id's versions rise in commit order.
-CREATE FUNCTION record_listing_change() RETURNS trigger LANGUAGE plpgsql AS $$
+-- It reads the table instead of NEW, because the triggers of a nested statement run before those of the outer one.
+-- Under REPEATABLE READ, the row lock raises a serialization failure if the snapshot has a deleted row of that id.
+CREATE OR REPLACE FUNCTION record_listing_change() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    IF TG_OP = 'DELETE' OR OLD.id <> NEW.id THEN
-        INSERT INTO listing_outbox (listing_id) VALUES (OLD.id);
-    END IF;
-    IF TG_OP <> 'DELETE' THEN
-        INSERT INTO listing_outbox (listing_id, document) VALUES (
-            NEW.id,
-            CASE WHEN NEW.status = 'active' THEN jsonb_build_object('title', NEW.title, 'price', NEW.price) END);
-    END IF;
+    INSERT INTO listing_outbox (listing_id, document)
+    SELECT changed.id, (
+        SELECT CASE WHEN status = 'active' THEN jsonb_build_object('title', title, 'price', price) END
+        FROM listings WHERE listings.id = changed.id FOR KEY SHARE)
+    FROM (SELECT OLD.id UNION SELECT NEW.id) AS changed (id)
+    WHERE changed.id IS NOT NULL;
     RETURN NULL;
 END $$;
 
-CREATE TRIGGER record_listing_change AFTER INSERT OR UPDATE OR DELETE ON listings
+CREATE OR REPLACE TRIGGER record_listing_change AFTER INSERT OR UPDATE OR DELETE ON listings
     FOR EACH ROW EXECUTE FUNCTION record_listing_change();

@@ -32,7 +32,8 @@ send_request -X PUT "$index_url" >/dev/null -d '{"settings": {"allow_recreate": 
   "mappings": {"properties": {"title": {"type": "text"}, "price": {"type": "integer"}}}}'
 run_sql -f schema.sql -f - <<'SQL'
 CREATE TABLE sent_rows (LIKE listing_outbox);
-CREATE RULE keep_sent_rows AS ON DELETE TO listing_outbox DO ALSO INSERT INTO sent_rows VALUES (OLD.*);
+CREATE FUNCTION keep_sent_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO sent_rows VALUES (OLD.*); RETURN NULL; END $$;
+CREATE TRIGGER keep_sent_row AFTER DELETE ON listing_outbox FOR EACH ROW EXECUTE FUNCTION keep_sent_row();
 SQL
 
 run_sql <<<"INSERT INTO listings SELECT id, 'Oak \"table\" \\ é ' || id, 50 FROM generate_series(1, $listing_count) AS id"
@@ -55,6 +56,15 @@ if ./feed.sh "$index_url-missing" 2>/dev/null; then
 fi
 check_feed 'Relisted after a failed run'
 
+run_sql <<'SQL' >/dev/null
+CREATE FUNCTION sell_listing(listing_id bigint) RETURNS void LANGUAGE sql AS $$
+    UPDATE listings SET status = 'sold' WHERE id = listing_id $$;
+INSERT INTO listings VALUES (-1, 'Chair', 50), (-2, 'Desk', 50);
+UPDATE listings SET id = -3 WHERE id = -2;
+WITH repriced AS (UPDATE listings SET price = 40 WHERE id < 0 RETURNING id) SELECT sell_listing(id) FROM repriced;
+SQL
+check_feed 'Repriced and sold in one statement'
+
 run_sql <<<'INSERT INTO listing_outbox OVERRIDING SYSTEM VALUE SELECT * FROM sent_rows WHERE document IS NOT NULL AND version <= '"$listing_count"
 check_feed 'Replayed the first versions'
 
@@ -63,3 +73,13 @@ check_feed 'Replayed the sales'
 
 run_sql <<<'INSERT INTO listing_outbox OVERRIDING SYSTEM VALUE SELECT DISTINCT * FROM sent_rows'
 check_feed 'Replayed everything'
+
+# The titles exceed the limits of a document and of a batch.
+run_sql <<'SQL'
+UPDATE listings SET title = repeat('word ', 220000) WHERE id = 1;
+UPDATE listings SET title = repeat('word ', 1100000) WHERE id = 1;
+UPDATE listings SET title = 'Brass lamp' WHERE id = 1;
+UPDATE listings SET status = 'sold' WHERE id = 4;
+SQL
+check_feed 'Corrected after rejected rows'
+diff <(echo '2|0') <(run_sql -c "SELECT count(*), (SELECT count(*) FROM listing_outbox) FROM listing_rejections WHERE reason <> ''")
