@@ -25,6 +25,17 @@ class SortValuesTest {
                 "{'mappings': {'properties': {'n': {'type': '%s'}}}}".formatted(type), puts, 1, Map.of());
     }
 
+    @Test
+    void sortsByDistanceWithIgnoreUnmapped() throws IOException {
+        try (SearchFixture fixture = createFixture("geo_point", "[3, 49]", "[2.4, 48.4]")) {
+            JsonNode response =
+                    fixture.executeSearch("{'sort': [{'_geo_distance': {'n': [2.5, 48.5], 'ignore_unmapped': true}}]}");
+            assertThat(response.at("/hits/hits").findValuesAsString("_id"))
+                    .as(response.toString())
+                    .containsExactly("id1", "id0");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "long, asc, 9223372036854776000",

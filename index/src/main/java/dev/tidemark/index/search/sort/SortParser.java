@@ -143,7 +143,8 @@ public final class SortParser {
         double metersPerUnit = Distances.getMetersPerUnit(options.getString("unit", "m"));
         options.getChoice("distance_type", "arc");
         options.getChoice("validation_method", "strict");
-        options.getChoice("ignore_unmapped", "false");
+        // It changes nothing for a mapped field, and an unmapped one is refused, as under unmapped_type.
+        options.getBoolean("ignore_unmapped", false);
         String name = options.getOnlyUnreadKey("field");
         List<GeoPoint> origins = GeoPoint.splitPoints(options.getNode(name)).stream()
                 .map(GeoPoint::parsePoint)
