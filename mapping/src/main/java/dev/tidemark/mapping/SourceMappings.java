@@ -33,7 +33,8 @@ public final class SourceMappings {
     /** Returns the mapping that reads the values at {@code path}, which may be in a {@code nested} object, or null if none does. */
     public @Nullable Mapping findMapping(String path) {
         Mapping mapping = schema.findMapping(path);
-        if (mapping == null && schema.findEnclosingNested(path) instanceof NestedMapping nested) {
+        NestedMapping nested = mapping == null ? schema.findEnclosingNested(path) : null;
+        if (nested != null) {
             mapping = nested.getMappingsByPath().get(path);
         }
         return mapping != null && schema.readsPath(path) ? mapping : null;

@@ -97,7 +97,7 @@ final class DottedPathResolver {
         if (!mapped && !longerKeys.isEmpty()) {
             if (!patchValues.isEmpty()) {
                 unmappedPrefixes.recordReplacement(storedValues, patchValues, longerKeys);
-            } else if (patchObjects.isEmpty() && UnmappedPrefixes.fillClearedPath(storedValues, longerKeys)) {
+            } else if (patchObjects.isEmpty() && unmappedPrefixes.fillClearedPath(storedValues, longerKeys)) {
                 return List.of();
             }
         }

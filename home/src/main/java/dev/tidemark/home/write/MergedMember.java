@@ -62,7 +62,7 @@ final class MergedMember {
         if (removed || !value.equals(member)) {
             return false;
         }
-        return isObject() || isArray()
+        return (isObject() || isArray())
                 ? listChildren().stream().anyMatch(MergedMember::keepsStoredScalar)
                 : !value.isNull();
     }

@@ -118,8 +118,8 @@ final class SourceMerger {
             Map<String, Member> others = JsonMembers.indexObject(second.json(), second.valueStart());
             return members.size() == others.size()
                     && members.stream()
-                            .allMatch(member -> others.get(member.name()) instanceof Member other
-                                    && haveEqualValues(member, other));
+                            .allMatch(member -> others.containsKey(member.name())
+                                    && haveEqualValues(member, others.get(member.name())));
         }
         if (first.isArray() && second.isArray()) {
             List<Member> elements = first.listChildren();

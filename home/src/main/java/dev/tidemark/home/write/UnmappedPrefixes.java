@@ -1,12 +1,16 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
 import dev.tidemark.home.write.DottedPathResolver.Cursor;
 import dev.tidemark.home.write.JsonMembers.Member;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /**
  * The rules of one merge for an unmapped path that a dotted key continues. {@code "a.b"} may be a member of the object {@code a}, which a
@@ -17,6 +21,9 @@ import java.util.stream.Stream;
 final class UnmappedPrefixes {
     /** The stored members that the patch must replace, each with the key by which it clears a prefix of theirs. */
     private final Map<MergedMember, String> clearingKeysByMember = new LinkedHashMap<>();
+
+    /** A key is visited once for each of its dots. */
+    private final Map<Member, Boolean> scalarFlagsByValue = new HashMap<>();
 
     /** {@code patchValues} replace {@code storedValues}, at a path that {@code longerKeys} continue. */
     void recordReplacement(List<MergedMember> storedValues, List<MergedMember> patchValues, List<Cursor> longerKeys) {
@@ -51,7 +58,7 @@ final class UnmappedPrefixes {
      * Moves the top-level keys of the patch into the cleared path that they continue, so that a later null clears them. Returns whether
      * it did, or throws status 400 for other keys, which may be independent. The patch has no value at the path of {@code storedValues}.
      */
-    static boolean fillClearedPath(List<MergedMember> storedValues, List<Cursor> longerKeys) {
+    boolean fillClearedPath(List<MergedMember> storedValues, List<Cursor> longerKeys) {
         List<MergedMember> prefixes =
                 storedValues.stream().filter(member -> !member.isInArray()).toList();
         if (prefixes.isEmpty()
@@ -101,14 +108,26 @@ final class UnmappedPrefixes {
 
     /** Returns whether no mapping can read {@code value} as an object. */
     private static boolean isLeaf(Member value) {
-        return value.isArray()
-                ? value.listChildren().stream().anyMatch(UnmappedPrefixes::isLeaf)
-                : !value.isObject() && !value.isNull();
+        return findScalar(value, false);
     }
 
-    private static boolean hasScalar(Member value) {
-        return value.isObject() || value.isArray()
-                ? value.listChildren().stream().anyMatch(UnmappedPrefixes::hasScalar)
-                : !value.isNull();
+    private boolean hasScalar(Member value) {
+        return scalarFlagsByValue.computeIfAbsent(value, _ -> findScalar(value, true));
+    }
+
+    /** Returns whether {@code value} has a scalar other than null. One pass suffices, although a patch has no limit on its depth yet. */
+    private static boolean findScalar(Member value, boolean entersObjects) {
+        try (JsonParser parser =
+                Json.MAPPER.createParser(value.json(), value.valueStart(), value.end() - value.valueStart())) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {
+                    return true;
+                }
+                if (token == JsonToken.START_OBJECT && !entersObjects) {
+                    parser.skipChildren();
+                }
+            }
+            return false;
+        }
     }
 }

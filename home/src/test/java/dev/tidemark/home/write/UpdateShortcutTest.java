@@ -347,7 +347,8 @@ class UpdateShortcutTest {
                 Map<String, List<String>> previousValues = indexSource(schema, previous.source());
                 Map<String, List<String>> nextValues = indexSource(schema, next.source());
                 for (AttributeValue value : next.attributes().patch().values()) {
-                    if (schema.getAttributeFields().encodeValue(value) instanceof Long encoded) {
+                    Long encoded = schema.getAttributeFields().encodeValue(value);
+                    if (encoded != null) {
                         previousValues.remove(value.fieldName());
                         List<String> indexed = nextValues.remove(value.fieldName());
                         checkRule(
