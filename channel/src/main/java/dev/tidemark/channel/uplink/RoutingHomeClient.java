@@ -62,7 +62,13 @@ public final class RoutingHomeClient implements HomeClient {
 
     @Override
     public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
-        Call<R> call = new Call<>(lane, request, idempotent, timeout);
+        return callLeader(lane, request, idempotent, timeout, () -> {});
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(
+            Lane lane, Request<R> request, boolean idempotent, Duration timeout, Runnable authorization) {
+        Call<R> call = new Call<>(lane, request, idempotent, timeout, authorization);
         call.startAttempt();
         return call.result;
     }
@@ -164,11 +170,13 @@ public final class RoutingHomeClient implements HomeClient {
         private final Request<R> request;
         private final boolean idempotent;
         private final Duration timeout;
+        private final Runnable authorization;
         private final long deadlineNanos;
         private volatile boolean redirected;
         private int isolatedAttemptCount;
 
-        Call(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+        Call(Lane lane, Request<R> request, boolean idempotent, Duration timeout, Runnable authorization) {
+            this.authorization = authorization;
             this.lane = lane;
             this.request = request;
             this.idempotent = idempotent;
@@ -198,6 +206,12 @@ public final class RoutingHomeClient implements HomeClient {
             }
             if (target == null || !admitted) {
                 context.loop().schedule(RETRY_DELAY, this::startAttempt);
+                return;
+            }
+            try {
+                authorization.run();
+            } catch (ApiException e) {
+                result.completeExceptionally(e);
                 return;
             }
             CompletableFuture<R> attempt = watchAttempt(

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,25 @@ class RoutingHomeClientTest {
         leader = "home-2";
         assertThat(runUntilDone(write, 500)).isCompleted();
         assertThat(executions).containsExactly("home-2");
+    }
+
+    @Test
+    void sendsNothingAfterARevocationDuringAnElection() {
+        leader = "";
+        AtomicBoolean revoked = new AtomicBoolean();
+        ApiException refusal = new ApiException(401, "security_exception", "unknown API key");
+        CompletableFuture<?> write = client.callLeader(Lane.REQUEST, new CommitProbe(), false, TIMEOUT, () -> {
+            if (revoked.get()) {
+                throw refusal;
+            }
+        });
+        assertThat(runUntilDone(write, 1000)).isNotDone();
+        revoked.set(true);
+        runUntilDone(write, 500);
+        leader = "home-2";
+
+        assertThat(runUntilDone(write, 500).exceptionNow()).isSameAs(refusal);
+        assertThat(executions).isEmpty();
     }
 
     @Test

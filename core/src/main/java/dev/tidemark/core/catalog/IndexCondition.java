@@ -19,13 +19,13 @@ public record IndexCondition(String indexName, long indexId, String definitionDi
         if (index == null || index.id() != indexId) {
             return createViolation("[" + indexName + "] no longer names the index that this region has searched, but "
                     + (index == null ? "no index" : "another index [" + index.name() + "]")
-                    + "; repeat the request once the region has caught up");
+                    + "; the region writes by query again once it has caught up");
         }
         Generation current = index.getCurrentGeneration();
         if (!current.layout().computeDefinitionDigest().equals(definitionDigest)) {
             return createViolation("generation " + current.publicNumber() + " of index [" + index.name()
                     + "] differs in its mappings, analysis or indexing version from the one that this region has searched"
-                    + "; repeat the request after its cutover, or in a region that has switched");
+                    + "; a write by query needs its cutover, or a region that has switched");
         }
         return Optional.empty();
     }

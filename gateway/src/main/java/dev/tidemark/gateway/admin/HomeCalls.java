@@ -45,8 +45,8 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
         CatalogChangeSender.Arrival pipelinedArrival =
                 arrival.raiseKnownSeqNo(request.getArrival().getPrecedingChangeSeqNo(change.listTargetNames()));
         return request.confirmConnection()
-                .thenCompose(_ -> request.cancelOnDisconnect(
-                        changeSender.sendChange(change, timeout, pipelinedArrival, ifMaxSeqNo)))
+                .thenCompose(_ -> request.cancelOnDisconnect(changeSender.sendChange(
+                        change, timeout, pipelinedArrival, ifMaxSeqNo, request::authorizeRequest)))
                 .thenApply(response -> {
                     recordChange(request.getArrival(), change, response.catalog());
                     return response;
@@ -84,7 +84,7 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
 
     /** For reads only: a transmission may reach the leader after the response. */
     <R> CompletableFuture<R> callIdempotent(RestRequest request, Request<R> call) {
-        return home.callLeader(Lane.CONTROL, call, true, getLeaderTimeout(request));
+        return home.callLeader(Lane.CONTROL, call, true, getLeaderTimeout(request), request::authorizeRequest);
     }
 
     /** Returns the index that the record of {@code catalog} has restored. */

@@ -120,7 +120,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (message instanceof HttpRequest head) {
             HttpExchange previous = exchanges.peekLast();
-            if (previous != null && previous.getAccess() == Access.ADMIN) {
+            if (previous != null && previous.getAccess() != Access.READ) {
                 // The kernel dates only the last bytes in the socket, which may be those of this later request.
                 previous.getArrival().lowerNanoTime(pauseDetector.readEarliestArrivalNanos());
             }
@@ -142,10 +142,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     "malformed HTTP request: " + message.decoderResult().cause().getMessage())));
         } else if (message instanceof HttpContent content) {
             continueExpected = false;
-            exchange.receiveContent(content.content(), message instanceof LastHttpContent);
+            exchange.receiveContent(content.content(), message instanceof LastHttpContent, pauseDetector);
             receiving = exchange.isReceived() ? null : exchange;
         }
-        if (exchange.isReceived() && exchange.getAccess() == Access.ADMIN) {
+        if (exchange.isReceived()
+                && (exchange.getAccess() == Access.ADMIN
+                        || (exchange.getAccess() == Access.WRITE && pauseDetector.hasBacklog()))) {
             // Its arrival is final once the rest of this read has been decoded.
             context.executor().execute(() -> advanceExchanges(context));
         } else {

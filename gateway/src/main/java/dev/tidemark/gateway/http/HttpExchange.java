@@ -29,6 +29,9 @@ final class HttpExchange {
     /** A bulk's sources are only copied, which up to this size costs less than waking a worker. */
     private static final int MAX_INLINE_WRITE_BYTES = 64 * 1024;
 
+    /** A socket's receive window takes a body of this size at once. The rest of a larger one may arrive only after a pause. */
+    private static final int MAX_KERNEL_DATED_BYTES = 32 * 1024;
+
     private static final Set<String> CONTENT_ENCODINGS = Set.of("identity", "gzip", "x-gzip", "deflate");
     private static final Set<String> MEDIA_TYPES = Set.of(
             "application/json",
@@ -70,6 +73,7 @@ final class HttpExchange {
     private @Nullable Admission admission;
     private Access access = Access.READ;
     private long receivedBytes;
+    private long socketDelayNanos;
     private boolean exclusive;
     private boolean received;
     private boolean authenticated;
@@ -155,12 +159,11 @@ final class HttpExchange {
     }
 
     /** Discards {@code chunk} if the request has been rejected. */
-    void receiveContent(ByteBuf chunk, boolean last) {
+    void receiveContent(ByteBuf chunk, boolean last, PauseDetector pauseDetector) {
         receivedBytes += chunk.readableBytes();
         received = last;
-        if (last && access == Access.ADMIN) {
-            arrival.setNanoTime(
-                    System.nanoTime() - Sockets.readTimeSinceReceive(channel).toNanos());
+        if (access != Access.READ) {
+            updateArrival(pauseDetector);
         }
         try {
             if (admission != null) {
@@ -168,6 +171,20 @@ final class HttpExchange {
             }
         } catch (ApiException e) {
             rejectRequest(RestResponse.ofError(e));
+        }
+    }
+
+    /** A request arrives with its last byte, less the time for which a pause has kept it in the socket. */
+    private void updateArrival(PauseDetector pauseDetector) {
+        boolean mayHaveWaited = pauseDetector.hasBacklog();
+        if (mayHaveWaited && receivedBytes > MAX_KERNEL_DATED_BYTES) {
+            socketDelayNanos = Math.max(socketDelayNanos, System.nanoTime() - pauseDetector.readEarliestArrivalNanos());
+        }
+        if (received) {
+            long kernelDelayNanos = mayHaveWaited || access == Access.ADMIN
+                    ? Sockets.readTimeSinceReceive(channel).toNanos()
+                    : 0;
+            arrival.setNanoTime(System.nanoTime() - Math.max(socketDelayNanos, kernelDelayNanos));
         }
     }
 

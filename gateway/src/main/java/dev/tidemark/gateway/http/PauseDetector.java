@@ -21,8 +21,13 @@ final class PauseDetector {
 
     /** Returns the earliest time at which a request that is read now may have reached its socket. */
     long readEarliestArrivalNanos() {
+        return hasBacklog() ? pauseStartNanos : sampleNanos;
+    }
+
+    /** Returns whether a request that is read now may have waited for a pause. */
+    boolean hasBacklog() {
         takeSample();
-        return sampleNanos - backlogEndNanos < 0 ? pauseStartNanos : sampleNanos;
+        return sampleNanos - backlogEndNanos < 0;
     }
 
     private void takeSample() {

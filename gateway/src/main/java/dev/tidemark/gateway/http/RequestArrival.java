@@ -7,6 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** When a request reached its socket, and the changes before it on its connection, whose effects its client expects it to see. Thread-safe. */
 public final class RequestArrival {
+    /** A shorter delay is ordinary scheduling. */
+    private static final Duration MIN_DELAY = Duration.ofMillis(250);
+
     private final AtomicLong nanoTime;
     private final Map<String, Long> changeSeqNosByIndexName;
 
@@ -24,9 +27,14 @@ public final class RequestArrival {
         nanoTime.updateAndGet(current -> current - maxNanos < 0 ? current : maxNanos);
     }
 
-    /** Returns the time since the arrival. For an administrative request, that includes a pause of this process. */
+    /** Returns the time since the arrival. Except for a read, that includes a pause of this process. */
     public Duration readDelay() {
         return Duration.ofNanos(System.nanoTime() - nanoTime.get());
+    }
+
+    /** Returns whether the request has waited so long that its client may have abandoned it. */
+    public boolean isDelayed() {
+        return readDelay().compareTo(MIN_DELAY) >= 0;
     }
 
     /** Records that this request has created or changed the index that has {@code indexName} at {@code seqNo}. */

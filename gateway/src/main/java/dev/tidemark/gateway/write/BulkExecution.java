@@ -2,6 +2,7 @@ package dev.tidemark.gateway.write;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.protocol.home.WriteOperation;
@@ -34,8 +35,11 @@ final class BulkExecution {
     private final List<WriteItem> items;
     private final WriteForwarder forwarder;
     private final Executor workers;
-    private final WriteOptions options;
+    private final EventLoop loop;
     private final List<WriteResult> results;
+
+    /** Those of the next sub-batch. */
+    private WriteOptions options;
 
     /** The result of each remaining item, once the bulk has stopped. */
     private @Nullable WriteResult unsentResult;
@@ -45,7 +49,9 @@ final class BulkExecution {
             List<WriteItem> items,
             WriteForwarder forwarder,
             Executor workers,
+            EventLoop loop,
             WriteOptions options) {
+        this.loop = loop;
         this.request = request;
         this.items = items;
         this.forwarder = forwarder;
@@ -74,14 +80,13 @@ final class BulkExecution {
             addResults(subBatchEnd, List.of());
             return CompletableFuture.completedFuture(results);
         }
-        return forwarder
-                .sendRequest(
-                        new WriteRequest(subBatch, options.forcesRefresh())
-                                .withPrecedingPosition(WriteResult.findLastPosition(results)),
-                        options)
+        WriteRequest part = new WriteRequest(subBatch, options.forcesRefresh())
+                .withPrecedingPosition(WriteResult.findLastPosition(results));
+        return ConnectionCheck.sendUnlessAbandoned(request, workers, () -> forwarder.sendRequest(part, options))
                 .thenComposeAsync(
                         subBatchResults -> {
                             addResults(subBatchEnd, reserveErrors(subBatchResults));
+                            options = options.startNextPart(loop.getNanoTime());
                             return sendRemainingItems();
                         },
                         subBatchEnd == items.size() && subBatchEnd <= MAX_INLINE_ITEMS ? Runnable::run : workers);

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.HomeClient;
@@ -31,16 +32,30 @@ final class MatchWriter {
     private final WriteForwarder forwarder;
     private final WriteOptions options;
     private final Executor workers;
+    private final EventLoop loop;
     private boolean homeChecksConditions;
     private History.Position lastPosition = History.Position.NONE;
 
     MatchWriter(
-            RestRequest request, HomeClient home, WriteForwarder forwarder, WriteOptions options, Executor workers) {
+            RestRequest request,
+            HomeClient home,
+            WriteForwarder forwarder,
+            WriteOptions options,
+            Executor workers,
+            EventLoop loop) {
+        this.loop = loop;
         this.request = request;
         this.home = home;
         this.forwarder = forwarder;
         this.options = options.withDefaultPriority(WritePriority.LOW);
         this.workers = workers;
+    }
+
+    /** Throws status 429 if the request's {@code timeout} has ended. A later snapshot may hold what its client has written since. */
+    void checkSnapshotTime() {
+        if (options.isExpired(loop.getNanoTime())) {
+            throw options.createExpiryFailure();
+        }
     }
 
     /**
@@ -107,7 +122,7 @@ final class MatchWriter {
                                 new WriteRequest(operations)
                                         .withIndexCondition(condition)
                                         .withPrecedingPosition(lastPosition),
-                                options),
+                                options.withStartNanos(loop.getNanoTime())),
                         workers)
                 .thenApply(this::recordPosition);
     }

@@ -2,7 +2,6 @@ package dev.tidemark.gateway.write;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.History;
@@ -24,6 +23,7 @@ import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.query.dsl.JsonQueries;
 import dev.tidemark.query.dsl.QueryFields;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -90,7 +90,11 @@ final class WriteByQuery {
     private long matchCount;
     private long savedCount;
     private long conflictCount;
+    private long unknownCount;
     private long batchCount;
+
+    /** What has ended a request that may have saved a write, other than the failure of a match. */
+    private @Nullable ApiException stopError;
 
     WriteByQuery(
             MatchAction action,
@@ -167,8 +171,17 @@ final class WriteByQuery {
     CompletableFuture<History.Position> writeMatches(FreshnessDemand demand, Executor workers) {
         return writeRemainingMatches(demand, workers)
                 .whenComplete((_, _) -> snapshot.closePoint())
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        Futures.unwrapFailure(failure) instanceof ApiException error ? addSavedCount(error) : failure));
+                .exceptionallyCompose(failure -> {
+                    if (!mayHaveSaved()) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    stopError = RestResponse.toApiException(failure);
+                    return CompletableFuture.completedFuture(writer.getLastPosition());
+                });
+    }
+
+    private boolean mayHaveSaved() {
+        return savedCount + unknownCount > 0;
     }
 
     private CompletableFuture<History.Position> writeRemainingMatches(FreshnessDemand demand, Executor workers) {
@@ -201,6 +214,9 @@ final class WriteByQuery {
                     .thenApply(_ -> 0);
         }
         checkPage(response, page);
+        if (batchCount == 0) {
+            writer.checkSnapshotTime();
+        }
         indexName = hits.getFirst().get("_index").asString();
         search.set("search_after", hits.getLast().get("sort"));
         List<WriteOperation> operations = createOperations(hits);
@@ -246,16 +262,6 @@ final class WriteByQuery {
         request.authorizeRequest();
     }
 
-    private ApiException addSavedCount(ApiException error) {
-        return savedCount == 0
-                ? error
-                : new ApiException(
-                        error.getStatus(),
-                        error.getType(),
-                        error.getReason() + "; " + savedCount + " documents were " + action.resultName
-                                + " before that");
-    }
-
     private List<WriteOperation> createOperations(List<JsonNode> hits) {
         Optional<List<String>> fieldNames = QueryFields.findFieldNames(search.get("query"))
                 .filter(names -> String.join(",", names).length() <= MAX_FIELD_NAMES_LENGTH);
@@ -290,6 +296,7 @@ final class WriteByQuery {
             ApiError error = findError(results.get(i));
             boolean conflict = error != null && error.status() == 409;
             savedCount += error == null ? 1 : 0;
+            unknownCount += error != null && error.status() >= 500 ? 1 : 0;
             conflictCount += conflict ? 1 : 0;
             if (error != null && !(conflict && proceedOnConflict)) {
                 failures.addObject()
@@ -317,13 +324,22 @@ final class WriteByQuery {
     }
 
     RestResponse formatResult(long tookMs, boolean timedOut) {
-        if (timedOut && failures.isEmpty()) {
-            throw addSavedCount(new ApiException(
-                    504,
-                    "timeout_exception",
-                    "the " + action.operationName + "s are saved up to seq_no ["
-                            + writer.getLastPosition().seqNo()
-                            + "], but were not searchable in this region within [timeout]"));
+        ApiException error = stopError == null && timedOut && failures.isEmpty()
+                ? new ApiException(
+                        504,
+                        "timeout_exception",
+                        "the " + action.operationName + "s are saved up to seq_no ["
+                                + writer.getLastPosition().seqNo()
+                                + "], but were not searchable in this region within [timeout]")
+                : stopError;
+        if (error != null) {
+            // Some clients take a 409 without failures for a success.
+            failures.addObject()
+                    .put("index", indexName)
+                    .put("status", error.getStatus())
+                    .putObject("reason")
+                    .put("type", error.getType())
+                    .put("reason", error.getReason());
         }
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
@@ -340,11 +356,30 @@ final class WriteByQuery {
                 .put("requests_per_second", -1.0)
                 .put("throttled_until_millis", 0)
                 .set("failures", failures);
-        return RestResponse.ofJson(
-                failures.valueStream()
-                        .mapToInt(failure -> failure.get("status").asInt())
-                        .max()
-                        .orElse(200),
-                body);
+        JsonNode worstFailure = failures.valueStream()
+                .max(Comparator.comparingInt(failure -> failure.get("status").asInt()))
+                .orElse(null);
+        int status = worstFailure == null ? 200 : worstFailure.get("status").asInt();
+        // Clients repeat a request after most other statuses, or take it for unexecuted.
+        if (worstFailure != null && mayHaveSaved() && (error != null || (status != 400 && status != 409))) {
+            status = 409;
+            JsonNode cause = worstFailure.get(worstFailure.has("cause") ? "cause" : "reason");
+            body.setAll(RestResponse.createErrorEnvelope(
+                    createPartialWriteError(cause.get("type").asString())));
+            body.withObjectProperty("error").set("caused_by", cause);
+        }
+        return ReadProtocol.addMinWatermarkHeader(RestResponse.ofJson(status, body), writer.getLastPosition());
+    }
+
+    private ApiException createPartialWriteError(String causeType) {
+        return new ApiException(
+                409,
+                "partial_write_exception",
+                savedCount + " documents were " + action.resultName
+                        + (unknownCount == 0 ? "" : ", and " + unknownCount + " more may have been,")
+                        + " before the request ended with [" + causeType + "]"
+                        + (action == MatchAction.UPDATE
+                                ? "; another request would execute the script on them again"
+                                : ""));
     }
 }

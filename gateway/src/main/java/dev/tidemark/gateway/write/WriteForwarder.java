@@ -17,7 +17,7 @@ import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +40,9 @@ final class WriteForwarder {
     /** Home answers the writes of a request together, and the analysis of a larger document can take seconds. */
     private static final int MAX_COALESCED_BODY_BYTES = 8 * 1024;
 
+    /** A write that has used this much of its timeout would shorten that of the others in its request. */
+    private static final Duration MAX_COALESCED_DELAY = Duration.ofMillis(250);
+
     private final WriteSender sender;
     private final EventLoop loop;
     private final WriteClassifier classifier;
@@ -50,11 +53,17 @@ final class WriteForwarder {
     private record Classification(WritePriority priority, List<Ticket> tickets) {}
 
     private record SingleWrite(
-            WriteOperation operation, List<Ticket> tickets, CompletableFuture<List<WriteResult>> results) {}
+            WriteOperation operation,
+            WriteOptions options,
+            List<Ticket> tickets,
+            CompletableFuture<List<WriteResult>> results) {}
 
-    /** Single writes that share one request for each priority. The HTTP request budget bounds them. */
+    /** The revocation of an API key stops a whole request, which therefore has the writes of one key. */
+    private record RequestKey(WritePriority priority, String credentials) {}
+
+    /** Single writes that share one request for each key. The HTTP request budget bounds them. */
     private static final class Group {
-        final Map<WritePriority, List<SingleWrite>> writesByPriority = new EnumMap<>(WritePriority.class);
+        final Map<RequestKey, List<SingleWrite>> writesByKey = new LinkedHashMap<>();
         int writeCount;
         long byteCount;
     }
@@ -73,7 +82,17 @@ final class WriteForwarder {
     }
 
     CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, WriteOptions options) {
-        return sendSeparately(request, options, classifyRequest(request.operations(), options));
+        if (options.isExpired(loop.getNanoTime())) {
+            return CompletableFuture.completedFuture(
+                    createFailures(request.operations().size(), options.createExpiryFailure()));
+        }
+        Classification classification = classifyRequest(request.operations(), options);
+        return admitWrites(
+                request.operations().size(),
+                options,
+                classification,
+                () -> transmitRequest(
+                        request.withPriority(classification.priority()), options, classification.tickets()));
     }
 
     private Classification classifyRequest(List<WriteOperation> operations, WriteOptions options) {
@@ -82,16 +101,6 @@ final class WriteForwarder {
         }
         Ticket ticket = classifier.classifyRequest(operations);
         return new Classification(ticket.getPriority(), List.of(ticket));
-    }
-
-    private CompletableFuture<List<WriteResult>> sendSeparately(
-            WriteRequest request, WriteOptions options, Classification classification) {
-        return admitWrites(
-                request.operations().size(),
-                options,
-                classification,
-                () -> transmitRequest(
-                        request.withPriority(classification.priority()), options.timeout(), classification.tickets()));
     }
 
     /** Calls {@code transmitter}, unless the writes have low priority and the gateway's share for those is in use. */
@@ -115,8 +124,8 @@ final class WriteForwarder {
     }
 
     private CompletableFuture<List<WriteResult>> transmitRequest(
-            WriteRequest request, Duration timeout, List<Ticket> tickets) {
-        return sender.sendRequest(request, timeout, tickets)
+            WriteRequest request, WriteOptions options, List<Ticket> tickets) {
+        return sender.sendRequest(request, options.timeout(), options.startNanos(), tickets, options.authorization())
                 .exceptionally(failure -> createFailures(request.operations().size(), failure));
     }
 
@@ -134,30 +143,31 @@ final class WriteForwarder {
     }
 
     /**
-     * Sends {@code operation} together with other single writes, unless it is large, has a timeout of its own or
-     * forces a refresh.
+     * Sends {@code operation} together with other single writes, unless it is large, has a timeout of its own,
+     * has waited or forces a refresh.
      */
     CompletableFuture<WriteResult> sendOperation(WriteOperation operation, WriteOptions options) {
-        Classification classification = classifyRequest(List.of(operation), options);
         if (operation.body().length > MAX_COALESCED_BODY_BYTES
                 || options.forcesRefresh()
-                || !options.timeout().equals(defaultTimeout)) {
-            return sendSeparately(
-                            new WriteRequest(List.of(operation), options.forcesRefresh()), options, classification)
+                || !options.timeout().equals(defaultTimeout)
+                || loop.getNanoTime() - options.startNanos() >= MAX_COALESCED_DELAY.toNanos()) {
+            return sendRequest(new WriteRequest(List.of(operation), options.forcesRefresh()), options)
                     .thenApply(List::getFirst);
         }
-        return admitWrites(1, options, classification, () -> coalesceWrite(operation, classification))
+        Classification classification = classifyRequest(List.of(operation), options);
+        return admitWrites(1, options, classification, () -> coalesceWrite(operation, options, classification))
                 .thenApply(List::getFirst);
     }
 
     private CompletableFuture<List<WriteResult>> coalesceWrite(
-            WriteOperation operation, Classification classification) {
-        SingleWrite write = new SingleWrite(operation, classification.tickets(), new CompletableFuture<>());
+            WriteOperation operation, WriteOptions options, Classification classification) {
+        SingleWrite write = new SingleWrite(operation, options, classification.tickets(), new CompletableFuture<>());
         Group due = null;
         synchronized (this) {
             Group group = pending;
-            group.writesByPriority
-                    .computeIfAbsent(classification.priority(), _ -> new ArrayList<>())
+            group.writesByKey
+                    .computeIfAbsent(
+                            new RequestKey(classification.priority(), options.credentials()), _ -> new ArrayList<>())
                     .add(write);
             group.writeCount++;
             group.byteCount += operation.body().length + operation.id().length();
@@ -194,29 +204,28 @@ final class WriteForwarder {
     }
 
     private void sendGroup(Group group) {
-        group.writesByPriority.forEach(this::sendCoalescedWrites);
+        group.writesByKey.forEach((key, writes) -> sendCoalescedWrites(key.priority(), writes));
     }
 
     private void sendCoalescedWrites(WritePriority priority, List<SingleWrite> writes) {
-        long startNanos = loop.getNanoTime();
         WriteRequest request =
                 new WriteRequest(writes.stream().map(SingleWrite::operation).toList(), false, writes.size() > 1, null);
         List<Ticket> tickets =
                 writes.stream().flatMap(write -> write.tickets().stream()).toList();
-        transmitRequest(request.withPriority(priority), defaultTimeout, tickets).thenAccept(results -> {
-            for (int i = 0; i < results.size(); i++) {
-                SingleWrite write = writes.get(i);
-                if (results.get(i).equals(WriteResult.SEPARATE_REQUEST_REQUIRED)) {
-                    Duration remainingTimeout = defaultTimeout.minusNanos(loop.getNanoTime() - startNanos);
-                    transmitRequest(
-                                    new WriteRequest(List.of(write.operation())).withPriority(priority),
-                                    remainingTimeout,
-                                    List.of())
-                            .thenAccept(write.results()::complete);
-                } else {
-                    write.results().complete(List.of(results.get(i)));
-                }
-            }
-        });
+        transmitRequest(request.withPriority(priority), writes.getFirst().options(), tickets)
+                .thenAccept(results -> {
+                    for (int i = 0; i < results.size(); i++) {
+                        SingleWrite write = writes.get(i);
+                        if (results.get(i).equals(WriteResult.SEPARATE_REQUEST_REQUIRED)) {
+                            transmitRequest(
+                                            new WriteRequest(List.of(write.operation())).withPriority(priority),
+                                            write.options(),
+                                            List.of())
+                                    .thenAccept(write.results()::complete);
+                        } else {
+                            write.results().complete(List.of(results.get(i)));
+                        }
+                    }
+                });
     }
 }

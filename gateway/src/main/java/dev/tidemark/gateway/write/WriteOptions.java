@@ -1,8 +1,11 @@
 package dev.tidemark.gateway.write;
 
+import dev.tidemark.core.ApiException;
+import dev.tidemark.gateway.http.RequestArrival;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.protocol.home.WritePriority;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param priority null if the gateway chooses it
  * @param lowPriorityShare the request's {@link RestRequest#reserveLowPriorityShare}
+ * @param startNanos when {@code timeout} began, on the clock of the gateway's loop
+ * @param credentials the header {@code Authorization}. Writes with the same one can share an {@code authorization}.
+ * @param authorization the request's {@link RestRequest#authorizeRequest}
  */
 record WriteOptions(
-        Refresh refresh, Duration timeout, @Nullable WritePriority priority, Supplier<Runnable> lowPriorityShare) {
+        Refresh refresh,
+        Duration timeout,
+        @Nullable WritePriority priority,
+        Supplier<Runnable> lowPriorityShare,
+        long startNanos,
+        String credentials,
+        Runnable authorization) {
     /** The value of the {@code refresh} parameter. Both kinds of refresh wait for the next read point. */
     enum Refresh {
         FALSE,
@@ -30,18 +42,44 @@ record WriteOptions(
         }
     }
 
-    static WriteOptions parseOptions(RestRequest request, Duration defaultTimeout) {
+    static WriteOptions parseOptions(RestRequest request, Duration defaultTimeout, long nowNanos) {
+        RequestArrival arrival = request.getArrival();
         return new WriteOptions(
                 request.getParameter("refresh", Refresh::parse, Refresh.FALSE),
                 request.getDuration("timeout", defaultTimeout),
                 request.getParameters().containsKey("priority")
                         ? request.getParameter("priority", WritePriority::parseName, WritePriority.NORMAL)
                         : null,
-                request::reserveLowPriorityShare);
+                request::reserveLowPriorityShare,
+                arrival.isDelayed() ? nowNanos - arrival.readDelay().toNanos() : nowNanos,
+                Objects.requireNonNullElse(request.findHeader("Authorization"), ""),
+                request::authorizeRequest);
     }
 
     WriteOptions withDefaultPriority(WritePriority defaultPriority) {
-        return priority == null ? new WriteOptions(refresh, timeout, defaultPriority, lowPriorityShare) : this;
+        return priority == null
+                ? new WriteOptions(
+                        refresh, timeout, defaultPriority, lowPriorityShare, startNanos, credentials, authorization)
+                : this;
+    }
+
+    WriteOptions withStartNanos(long newStartNanos) {
+        return new WriteOptions(
+                refresh, timeout, priority, lowPriorityShare, newStartNanos, credentials, authorization);
+    }
+
+    /** Returns the options of the next part of a bulk. Its {@code timeout} begins with the end of this one, if a pause has outlasted that. */
+    WriteOptions startNextPart(long nowNanos) {
+        return withStartNanos(startNanos + Math.min(nowNanos - startNanos, timeout.toNanos()));
+    }
+
+    boolean isExpired(long nowNanos) {
+        return nowNanos - startNanos >= timeout.toNanos();
+    }
+
+    ApiException createExpiryFailure() {
+        return ApiException.rejected("the write was not sent to home within its [timeout] of " + timeout.toMillis()
+                + " ms, and is not saved");
     }
 
     /** Returns whether the request asks home for a tick. */

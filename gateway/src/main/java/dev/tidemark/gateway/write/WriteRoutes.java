@@ -105,7 +105,7 @@ public final class WriteRoutes {
 
     private CompletableFuture<RestResponse> executeSingleWrite(
             RestRequest request, WriteOperation.Type type, Set<String> options) {
-        WriteOptions writeOptions = WriteOptions.parseOptions(request, defaultTimeout);
+        WriteOptions writeOptions = WriteOptions.parseOptions(request, defaultTimeout, loop.getNanoTime());
         WriteItemBuilder builder = new WriteItemBuilder(type, request.getIndexName(), request.findPathVariable("{id}"));
         request.getParameters().forEach((name, value) -> {
             if (options.contains(name) && !builder.setOption(name, value)) {
@@ -119,8 +119,10 @@ public final class WriteRoutes {
         if (error != null) {
             throw error.toException();
         }
-        return forwarder
-                .sendOperation(item.toOperation(request.getBody()), writeOptions)
+        return ConnectionCheck.sendUnlessAbandoned(
+                        request,
+                        workers,
+                        () -> forwarder.sendOperation(item.toOperation(request.getBody()), writeOptions))
                 .thenCompose(result -> finishWrites(request, writeOptions, List.of(item), List.of(result)))
                 .thenApply(results -> addMinWatermarkHeader(
                         results,
@@ -137,7 +139,7 @@ public final class WriteRoutes {
 
     private CompletableFuture<RestResponse> executeBulk(RestRequest request) {
         long startNanos = loop.getNanoTime();
-        WriteOptions writeOptions = WriteOptions.parseOptions(request, defaultTimeout);
+        WriteOptions writeOptions = WriteOptions.parseOptions(request, defaultTimeout, loop.getNanoTime());
         List<WriteItem> items = BulkParser.parseItems(
                 request.getRequiredBody(), request.findIndexName(), limits, request::reserveMemory);
         if (items.stream()
@@ -147,7 +149,7 @@ public final class WriteRoutes {
             throw new ApiException(
                     403, "security_exception", "[allow_recreate] needs an API key with the role [admin]");
         }
-        return new BulkExecution(request, items, forwarder, workers, writeOptions)
+        return new BulkExecution(request, items, forwarder, workers, loop, writeOptions)
                 .sendRemainingItems()
                 .thenCompose(results -> finishWrites(request, writeOptions, items, results))
                 .thenApplyAsync(
@@ -167,12 +169,12 @@ public final class WriteRoutes {
 
     private CompletableFuture<RestResponse> writeByQuery(MatchAction action, RestRequest request) {
         long startNanos = loop.getNanoTime();
-        WriteOptions options = WriteOptions.parseOptions(request, defaultTimeout);
+        WriteOptions options = WriteOptions.parseOptions(request, defaultTimeout, loop.getNanoTime());
         WriteByQuery operation = new WriteByQuery(
                 action,
                 request,
                 reads,
-                new MatchWriter(request, home, forwarder, options, workers),
+                new MatchWriter(request, home, forwarder, options, workers, loop),
                 options.timeout(),
                 settings);
         FreshnessDemand demand = protocol.parseDemand(request);

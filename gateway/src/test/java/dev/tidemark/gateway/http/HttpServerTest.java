@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -79,6 +80,13 @@ class HttpServerTest {
                         Set.of(),
                         request -> CompletableFuture.completedFuture(createResponse(
                                 Long.toString(request.getArrival().readDelay().toMillis())))),
+                Route.of(
+                                "POST /_delay",
+                                Access.WRITE,
+                                Set.of(),
+                                request -> CompletableFuture.completedFuture(createResponse(Long.toString(
+                                        request.getArrival().readDelay().toMillis()))))
+                        .withBody(),
                 Route.of("POST /_echo", Access.READ, Set.of(), echoBody).withBody(),
                 Route.of(
                                 "POST /_parse",
@@ -180,6 +188,32 @@ class HttpServerTest {
         connection.sendRequest("POST /_confirm", "");
         CompletableFuture<RestResponse> resumed = heldResponses.take();
         connection.sendRequest("DELETE /a", "");
+        Thread.sleep(600);
+        if (sendsLaterRequest) {
+            connection.sendRequest("GET /a/_doc/1", "");
+        }
+        resumed.complete(createResponse("1"));
+        connection.readResponse();
+
+        assertThat(Long.parseLong(connection.readResponse().getText())).isGreaterThan(400);
+    }
+
+    /** The socket takes only a part of the large body until the I/O thread resumes. */
+    @ParameterizedTest
+    @CsvSource({"10, false", "10, true", "8000000, false"})
+    @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
+    void measuresTheDelayOfAWriteWhileTheIoThreadIsBlocked(int bodyLength, boolean sendsLaterRequest) throws Exception {
+        startServer(Map.of());
+        connection.sendRequest("POST /_confirm", "");
+        CompletableFuture<RestResponse> resumed = heldResponses.take();
+        FutureTask<Boolean> upload = new FutureTask<>(() -> {
+            connection.sendRequest("POST /_delay", " ".repeat(bodyLength));
+            return true;
+        });
+        Thread.ofPlatform().start(upload);
+        if (bodyLength < 1000) {
+            upload.get();
+        }
         Thread.sleep(600);
         if (sendsLaterRequest) {
             connection.sendRequest("GET /a/_doc/1", "");

@@ -94,6 +94,8 @@ class DeleteByQueryConditionTest {
         server.homeCatalog = server.homeCatalog.withClusterVersion(version);
         server.deleteHook = movesAlias ? this::moveAliasAtHome : () -> switchOtherRegion(OTHER_ANALYSIS);
 
-        assertThat(assertDeletion(MATCH_ALL, 412, 1000)).contains("1000 documents were deleted");
+        assertThat(assertDeletion(MATCH_ALL, 409, 1000))
+                .contains("partial_write_exception", "1000 documents were deleted", "stale_region_exception")
+                .doesNotContain("repeat");
     }
 }

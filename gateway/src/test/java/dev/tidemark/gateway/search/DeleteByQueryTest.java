@@ -10,6 +10,7 @@ import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.protocol.access.Access;
 import java.io.IOException;
+import java.net.NoRouteToHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class DeleteByQueryTest {
@@ -126,10 +129,61 @@ class DeleteByQueryTest {
         assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 1000);
     }
 
+    private static void assertPartialWrite(
+            RawConnection.Response response, int expectedCount, int expectedCauseStatus) {
+        assertThat(response.status()).isEqualTo(409);
+        assertThat(response.parseJson().at("/error/type").asString()).isEqualTo("partial_write_exception");
+        assertThat(response.parseJson().path("deleted").asInt(-1)).isEqualTo(expectedCount);
+        assertThat(response.parseJson().at("/failures/0/status").asInt()).isEqualTo(expectedCauseStatus);
+    }
+
+    @Test
+    void answersNo429AfterASavedWrite() throws IOException {
+        server.deleteHook = () -> server.maxLowPriorityCount = 0;
+        assertPartialWrite(
+                server.sendPost(Access.WRITE, "/items/_delete_by_query?timeout=5s", "{'query': {'match_all': {}}}"),
+                1000,
+                429);
+    }
+
+    @Test
+    void answersNo503AfterAWriteWithAnUnknownOutcome() throws IOException {
+        server.deleteHook = () -> {
+            throw new ApiException(503, "unavailable_exception", "home is unreachable", new NoRouteToHostException());
+        };
+        RawConnection.Response response = deleteMatches("{'match_all': {}}");
+        assertPartialWrite(response, 0, 503);
+        assertThat(response.getText()).contains("1000 more may have been");
+    }
+
+    @Test
+    void returnsThePositionOfItsLastWrite() throws IOException {
+        long seqNo = 2 * index.fixture.getWatermark();
+        assertThat(deleteMatches("{'ids': {'values': ['1']}}").headers())
+                .containsEntry("x-tidemark-min-watermark", seqNo + ":1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            _delete_by_query | {'query': {'ids': {'values': ['2']}}}
+            _bulk            | {'delete': {'_id': '2'}}
+            _doc/2           | {}
+            """)
+    void executesNoWriteThatHasWaitedLongerThanItsTimeout(String endpoint, String body) throws IOException {
+        server.deleteHook = () -> await().pollDelay(Duration.ofMillis(600)).until(() -> true);
+        try (RawConnection connection = server.openConnection()) {
+            connection.sendText(SearchServer.formatPost(Access.WRITE, "/items/_bulk", "{'delete': {'_id': '1'}}\n")
+                    + SearchServer.formatPost(Access.WRITE, "/items/" + endpoint + "?timeout=400ms", body + "\n"));
+            assertThat(connection.readResponse().status()).isEqualTo(200);
+            assertThat(connection.readResponse().getText()).contains("\"status\":429", "[timeout] of 400 ms");
+        }
+        assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 1);
+    }
+
     @Test
     void stopsWhenItsKeyIsRevoked() throws IOException {
         server.deleteHook = server::revokeWriteKey;
-        assertThat(deleteMatches("{'match_all': {}}").status()).isEqualTo(401);
+        assertPartialWrite(deleteMatches("{'match_all': {}}"), 1000, 401);
         assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 1000);
     }
 
@@ -153,7 +207,7 @@ class DeleteByQueryTest {
                 Access.WRITE,
                 "/items/_delete_by_query?refresh=true&timeout=5s",
                 "{'query': {'ids': {'values': ['1']}}}");
-        assertThat(response.status()).isEqualTo(504);
+        assertPartialWrite(response, 1, 504);
         assertThat(response.getText()).contains("saved up to seq_no");
     }
 

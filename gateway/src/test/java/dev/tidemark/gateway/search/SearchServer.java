@@ -133,15 +133,22 @@ final class SearchServer implements HomeClient, AutoCloseable {
 
     /** {@code body} is written with single quotes. */
     RawConnection.Response sendPost(Access role, String path, String body, String... headers) throws IOException {
+        try (RawConnection connection = openConnection()) {
+            connection.sendText(formatPost(role, path, body, headers));
+            return connection.readResponse();
+        }
+    }
+
+    RawConnection openConnection() throws IOException {
+        return new RawConnection(sockets, server.getPort());
+    }
+
+    static String formatPost(Access role, String path, String body, String... headers) {
         String[] allHeaders = Stream.concat(
                         Stream.of("Content-Type: application/json", "Authorization: Bearer " + role + "-key"),
                         Stream.of(headers))
                 .toArray(String[]::new);
-        try (RawConnection connection = new RawConnection(sockets, server.getPort())) {
-            connection.sendText(
-                    RawConnection.formatHead("POST " + path, body.length(), allHeaders) + body.replace('\'', '"'));
-            return connection.readResponse();
-        }
+        return RawConnection.formatHead("POST " + path, body.length(), allHeaders) + body.replace('\'', '"');
     }
 
     @Override

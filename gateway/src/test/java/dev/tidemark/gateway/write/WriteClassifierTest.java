@@ -45,6 +45,7 @@ class WriteClassifierTest implements HomeClient {
     private record Call(int operationCount, long arrivalNanos, CompletableFuture<WriteResponse> response) {}
 
     private final Simulation simulation = new Simulation(1);
+    private final RoleContext context;
     private final Random random = new Random(1);
     private final WriteForwarder forwarder;
     private final Deque<Call> normalCalls = new ArrayDeque<>();
@@ -58,8 +59,7 @@ class WriteClassifierTest implements HomeClient {
     WriteClassifierTest() {
         Topology topology = new Topology(
                 "us", List.of(new NodeSpec("eu-1", "eu", List.of(Role.GATEWAY), "127.0.0.1", 1, 0, 0, Map.of())));
-        RoleContext context =
-                new SimulatedNetwork(simulation, topology).startRole("eu-1", Role.GATEWAY, Settings.DEFAULTS);
+        context = new SimulatedNetwork(simulation, topology).startRole("eu-1", Role.GATEWAY, Settings.DEFAULTS);
         forwarder = new WriteForwarder(new WriteSender(context, this), context, TIMEOUT);
     }
 
@@ -152,7 +152,14 @@ class WriteClassifierTest implements HomeClient {
 
     private CompletableFuture<WriteResult> sendWrites(
             String id, int count, @Nullable WritePriority priority, WriteOperation.Type... types) {
-        WriteOptions options = new WriteOptions(WriteOptions.Refresh.FALSE, TIMEOUT, priority, () -> () -> {});
+        WriteOptions options = new WriteOptions(
+                WriteOptions.Refresh.FALSE,
+                TIMEOUT,
+                priority,
+                () -> () -> {},
+                context.loop().getNanoTime(),
+                "",
+                () -> {});
         List<WriteOperation> operations = IntStream.range(0, count)
                 .mapToObj(i -> new WriteOperation(types[i % types.length], "items", id, new byte[0], null))
                 .toList();

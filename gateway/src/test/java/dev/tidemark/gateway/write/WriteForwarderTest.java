@@ -2,6 +2,7 @@ package dev.tidemark.gateway.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -47,6 +48,23 @@ class WriteForwarderTest implements HomeClient {
     }
 
     @Test
+    void sendsNeitherARevokedNorAnExpiredWriteWithOthers() {
+        assertThat(sendWrites("first", "second", "revoked", "expired", "third"))
+                .containsExactly(201, 201, 401, 429, 201);
+        assertThat(idsByRequest).containsExactly(List.of("first"), List.of("second", "third"));
+    }
+
+    @Test
+    void addsNoPauseToTheTimeoutOfABulksNextPart() {
+        WriteOptions first =
+                new WriteOptions(WriteOptions.Refresh.FALSE, TIMEOUT, null, () -> () -> {}, 0, "", () -> {});
+        long pauseEndNanos = 2 * TIMEOUT.toNanos();
+
+        assertThat(first.startNextPart(7).startNanos()).isEqualTo(7);
+        assertThat(first.startNextPart(pauseEndNanos).isExpired(pauseEndNanos)).isTrue();
+    }
+
+    @Test
     void serializesAResultWithoutItsEpoch() {
         WriteResult result = Json.MAPPER.readValue("[\"CREATED\",1,2,null]", WriteResult.class);
 
@@ -69,7 +87,18 @@ class WriteForwarderTest implements HomeClient {
             byte[] body = new byte[id.equals("large") ? 10_000 : 1000];
             results.add(forwarder.sendOperation(
                     new WriteOperation(WriteOperation.Type.INDEX, "items", id, body, null),
-                    new WriteOptions(WriteOptions.Refresh.FALSE, TIMEOUT, null, () -> () -> {})));
+                    new WriteOptions(
+                            WriteOptions.Refresh.FALSE,
+                            TIMEOUT,
+                            null,
+                            () -> () -> {},
+                            context.loop().getNanoTime() - (id.equals("expired") ? TIMEOUT.toNanos() : 0),
+                            id.equals("revoked") ? "old key" : "key",
+                            () -> {
+                                if (id.equals("revoked")) {
+                                    throw new ApiException(401, "security_exception", "unknown API key");
+                                }
+                            })));
         }
         simulation.runFor(Duration.ofSeconds(1));
         return results.stream()

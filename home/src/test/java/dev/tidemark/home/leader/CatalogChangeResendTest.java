@@ -65,6 +65,7 @@ class CatalogChangeResendTest {
     private final ApiException connectionLost = ApiException.unavailable("the connection was lost");
     private final List<Request<?>> delayedRequests = new ArrayList<>();
     private SimulatedHome home = new SimulatedHome(1, Map.of());
+    private Runnable authorization = () -> {};
     private Network timestampNetwork = request -> home.send(request);
 
     @Test
@@ -96,6 +97,24 @@ class CatalogChangeResendTest {
 
         deliverDelayedRequests();
 
+        assertThat(getCatalog().findIndex("items")).isPresent();
+    }
+
+    @Test
+    void sendsNoChangeAfterItsKeyIsRevoked() {
+        home.createIndex("items", "{}");
+        var unconfirmed = sendChange(DELETE_INDEX, request -> {
+            if (!delayedRequests.isEmpty()) {
+                return home.send(request);
+            }
+            authorization = () -> {
+                throw new ApiException(401, "security_exception", "unknown API key");
+            };
+            return delayRequest(request);
+        });
+
+        assertStatus(unconfirmed, 503);
+        assertStatus(sendChange(DELETE_INDEX, home::send), 401);
         assertThat(getCatalog().findIndex("items")).isPresent();
     }
 
@@ -378,7 +397,7 @@ class CatalogChangeResendTest {
             public void setRouteToHome(List<String> via) {}
         };
         CatalogChangeSender sender = new CatalogChangeSender(home.clientContext, client);
-        return sender.sendChange(change, TIMEOUT, sender.recordArrival(), ifMaxSeqNo);
+        return sender.sendChange(change, TIMEOUT, sender.recordArrival(), ifMaxSeqNo, () -> authorization.run());
     }
 
     private CompletableFuture<?> delayRequest(Request<?> request) {

@@ -169,7 +169,9 @@ class FlowControlTest {
                 sender.sendRequest(
                                 new WriteRequest(bulk).withPriority(ticket.getPriority()),
                                 Duration.ofSeconds(30),
-                                List.of(ticket))
+                                home.clientContext.loop().getNanoTime(),
+                                List.of(ticket),
+                                () -> {})
                         .exceptionally(_ -> List.of())
                         .thenAccept(results -> {
                             long latencyMs = (home.simulation.getNanoTime() - startNanos) / 1_000_000;

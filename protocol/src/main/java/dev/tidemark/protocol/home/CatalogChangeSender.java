@@ -54,7 +54,7 @@ public final class CatalogChangeSender {
      * Cancelling the future ends the transmissions.
      */
     public CompletableFuture<CatalogResponse> sendChange(CatalogChange change, Duration timeout) {
-        return sendChange(change, timeout, recordArrival(), null);
+        return sendChange(change, timeout, recordArrival(), null, () -> {});
     }
 
     public Arrival recordArrival() {
@@ -68,10 +68,14 @@ public final class CatalogChangeSender {
                 : new Arrival(0, loop.getNanoTime() - socketDelay.toNanos());
     }
 
-    /** For a change that the gateway has derived from a request that arrived earlier. Its {@code timeout} began then. For {@code ifMaxSeqNo}, see {@link CatalogChangeRequest}. */
+    /** For a change that the gateway has derived from a request that arrived earlier. Its {@code timeout} began then. For {@code ifMaxSeqNo}, see {@link CatalogChangeRequest}. No transmission follows while {@code authorization} throws. */
     public CompletableFuture<CatalogResponse> sendChange(
-            CatalogChange change, Duration timeout, Arrival arrival, @Nullable Long ifMaxSeqNo) {
-        Call call = new Call(change, timeout, arrival, ifMaxSeqNo);
+            CatalogChange change,
+            Duration timeout,
+            Arrival arrival,
+            @Nullable Long ifMaxSeqNo,
+            Runnable authorization) {
+        Call call = new Call(change, timeout, arrival, ifMaxSeqNo, authorization);
         call.fetchTimestamp();
         return call.outcome;
     }
@@ -85,13 +89,20 @@ public final class CatalogChangeSender {
         private final Map<Long, Long> leaderArrivalNanosByEpoch = new HashMap<>();
         private final CatalogChange change;
         private final @Nullable Long ifMaxSeqNo;
+        private final Runnable authorization;
         private final Lane lane;
         private final Duration timeout;
         private final long deadlineNanos;
         private long callStartNanos;
         private @Nullable Long unconfirmedAfterSeqNo;
 
-        Call(CatalogChange change, Duration timeout, Arrival arrival, @Nullable Long ifMaxSeqNo) {
+        Call(
+                CatalogChange change,
+                Duration timeout,
+                Arrival arrival,
+                @Nullable Long ifMaxSeqNo,
+                Runnable authorization) {
+            this.authorization = authorization;
             this.ifMaxSeqNo = ifMaxSeqNo;
             knownSeqNo = arrival.knownSeqNo();
             arrivalNanos = arrival.nanoTime();
@@ -172,7 +183,12 @@ public final class CatalogChangeSender {
                 return;
             }
             callStartNanos = loop.getNanoTime();
-            var _ = home.callLeader(callLane, request, idempotent, Duration.ofNanos(deadlineNanos - callStartNanos))
+            var _ = home.callLeader(
+                            callLane,
+                            request,
+                            idempotent,
+                            Duration.ofNanos(deadlineNanos - callStartNanos),
+                            authorization)
                     .whenComplete((response, failure) -> {
                         if (failure == null) {
                             onResponse.accept(response);

@@ -24,6 +24,16 @@ public interface HomeClient {
      */
     <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout);
 
+    /**
+     * As {@link #callLeader(Lane, Request, boolean, Duration)}, but runs {@code authorization} before each transmission, and fails with the
+     * {@code ApiException} that it throws. A client that transmits more than once overrides this.
+     */
+    default <R> CompletableFuture<R> callLeader(
+            Lane lane, Request<R> request, boolean idempotent, Duration timeout, Runnable authorization) {
+        return CompletableFuture.runAsync(authorization, Runnable::run)
+                .thenCompose(_ -> callLeader(lane, request, idempotent, timeout));
+    }
+
     /** Sets the relays through which home is reached while the leader is not responsive directly, nearest first. */
     void setRouteToHome(List<String> via);
 

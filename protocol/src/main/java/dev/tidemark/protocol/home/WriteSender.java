@@ -51,13 +51,20 @@ public final class WriteSender {
      * operations are not saved. With any other failure their outcome is unknown.
      */
     public CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, Duration timeout) {
-        return sendRequest(request, timeout, List.of());
+        return sendRequest(request, timeout, loop.getNanoTime(), List.of(), () -> {});
     }
 
-    /** As {@link #sendRequest(WriteRequest, Duration)}, and reports to {@code tickets} whether the request had to wait. */
+    /**
+     * As {@link #sendRequest(WriteRequest, Duration)}, with a {@code timeout} that began at {@code startNanos}. It reports to {@code tickets}
+     * whether the request had to wait. No transmission follows once {@code authorization} throws status 401 or 403.
+     */
     public CompletableFuture<List<WriteResult>> sendRequest(
-            WriteRequest request, Duration timeout, List<WriteClassifier.Ticket> tickets) {
-        Call call = new Call(request, timeout, tickets);
+            WriteRequest request,
+            Duration timeout,
+            long startNanos,
+            List<WriteClassifier.Ticket> tickets,
+            Runnable authorization) {
+        Call call = new Call(request, timeout, startNanos, tickets, authorization);
         call.startAttempt();
         return call.results;
     }
@@ -90,12 +97,19 @@ public final class WriteSender {
         private final Duration timeout;
         private final long deadlineNanos;
         private final List<WriteClassifier.Ticket> tickets;
+        private final Runnable authorization;
 
-        Call(WriteRequest request, Duration timeout, List<WriteClassifier.Ticket> tickets) {
+        Call(
+                WriteRequest request,
+                Duration timeout,
+                long startNanos,
+                List<WriteClassifier.Ticket> tickets,
+                Runnable authorization) {
+            this.authorization = authorization;
             this.tickets = tickets;
             this.request = request;
             this.timeout = timeout;
-            deadlineNanos = loop.getNanoTime() + timeout.toNanos();
+            deadlineNanos = startNanos + timeout.toNanos();
         }
 
         void startAttempt() {
@@ -121,7 +135,7 @@ public final class WriteSender {
 
         private void callLeader(WriteRequest transmission) {
             Duration remaining = Duration.ofNanos(deadlineNanos - loop.getNanoTime());
-            var _ = home.callLeader(Lane.REQUEST, transmission, false, remaining)
+            var _ = home.callLeader(Lane.REQUEST, transmission, false, remaining, authorization)
                     .whenComplete((response, failure) -> {
                         if (failure != null) {
                             handleFailure(transmission.delivery(), Futures.unwrapFailure(failure));
@@ -158,6 +172,9 @@ public final class WriteSender {
             } else if (error.getCause() instanceof NoRouteToHostException
                     || (error.getStatus() != 503 && unconfirmedAttempts.isEmpty())) {
                 failRequest(error);
+            } else if (error.getStatus() == 401 || error.getStatus() == 403) {
+                failRequest(ApiException.unavailable(
+                        "home did not confirm the write, which is not sent again: " + error.getReason()));
             } else if (deadlineNanos - loop.getNanoTime() <= RESEND_DELAY.toNanos()) {
                 failRequest(ApiException.unavailable("home did not confirm the write within its [timeout] of "
                         + timeout.toMillis() + " ms: " + error.getReason()));
