@@ -807,3 +807,11 @@ An independent model, which wrote none of them, read the diffs and the product c
 | `models/configurations.txt` | Flags are renamed, and 13 configurations are new. No expected result changed. |
 
 The other changed tests only gained cases or assertions, or follow a new name or signature.
+
+## Hidden fields and templates in `nested`
+
+| test | change |
+| --- | --- |
+| `MappingChangesTest` | A new dynamic `nested` object no longer loses a template's copies, by bug 872, so its case expects no change. Three new cases expect the loss where it remains. |
+| `NestedMappingTest` | Stricter. The rebuild from indexing version 3 to 4 must now confirm `_source`, by bug 291. |
+| `RebuildTest.requiresAConfirmationForARollbackThatUnmasksAHiddenField` | Its set-up confirms `_source`, because a change of the mask now needs that. The assertions are unchanged. |

@@ -2,7 +2,7 @@
  * The generation numbers of one rebuild with retention (CatalogEditor).
  *
  * Layout 0 is the previous one and layout 1 the new one. Each step is one catalog: a cutover, the rollback of one region or
- * of all, the end of the retention, or an abort. A read point may stop at any catalog, so each catalog is checked:
+ * of all, the end of the retention, an abort, or the removal and return of a region (RegionRemoval). A read point may stop at any catalog, so each catalog is checked:
  *   - the number that a region serves never decreases,
  *   - a number names one layout, in all regions and at all times, and
  *   - a region serves only a layout that it has built and kept, and none serves an aborted one.
@@ -12,6 +12,7 @@
  *   KEEP_TARGET_NUMBER     it does not raise that of the new layout
  *   NO_RETENTION_CHECK     it is allowed after the retention has ended
  *   ABORT_BY_PUBLIC_NUMBER an abort compares the regions' fixed numbers with the target's public number
+ *   KEEP_NUMBERS_AT_REMOVAL the removal of a region that is ahead of another raises no number
  */
 #define REGIONS 3
 #define MAX_NUMBER 10
@@ -65,6 +66,17 @@ proctype Region(byte region) {
        raise_number(1);
 #endif
        active_layout[region] = 0;
+       check_catalog()
+     }
+  /* The region returns with the layout of one that has not switched. */
+  :: d_step {
+       target == 1 && active_layout[region] == 1 && IS_SERVED(0) && highest_number + 2 <= MAX_NUMBER ->
+#ifndef KEEP_NUMBERS_AT_REMOVAL
+       raise_number(0);
+       raise_number(1);
+#endif
+       active_layout[region] = 0;
+       BUILT(region, 0) = true;
        check_catalog()
      }
   od

@@ -5,8 +5,23 @@
 **Cause.** The record of the first cutover also made the other regions apply the new `_source` filter, and each region passes a record at its own time.
 
 **Fix.** Once the first region is ready, home appends a catalog that only applies the filter. The cutover follows when the read point of every other connected, released region has passed it (`SourceFilterBarrier`).
-That costs one replication lag and one report, and only for a rebuild that hides a field. A region that is unreachable or over 5 s behind is not awaited. The step needs cluster version 0.4.
+That costs one replication lag and one report, and only for a rebuild that hides a field. A region that is unreachable is not awaited. The step needs cluster version 0.4.
 
 **Rejected.** Hiding from the start of the rebuild needs no wait, but removes a field for hours in which the rebuild can still fail.
 
 **Test.** `RebuildTest.hidesAFieldInEveryConnectedRegionBeforeTheFirstCutover`.
+
+## A region that is far behind
+
+**Found by** an independent model tester of access. A connected region that was 7 s behind returned the field for 40 s after `PUT _mapping` was acknowledged.
+
+**Cause.** The first fix did not await a region with over 5 s of lag.
+
+**Fix.** Every reachable region is awaited, but only if the `_source` filter hides more; the barrier had also waited for a changed analyzer, which it does not apply. Reading showed two more gaps.
+A region that still built a missed generation applied that one's filter instead of the announced one. And a region that an operator released after the announcement was not awaited.
+
+**Cost.** A rebuild that hides a field switches nowhere until every connected region has caught up to the announcement. Until then `PUT _mapping` answers `"acknowledged": false`.
+
+**Remainder.** A region that is cut off at the cutover returns the field until it has caught up, also after it has reconnected. Closing that needs a message that overtakes the log, which was not tried.
+
+**Tests.** `RebuildTest.hidesAFieldInARegionThatIsFarBehindBeforeTheFirstCutover`, `CanaryRegionTest.appliesAnAnnouncedFilterInARegionThatHasMissedACutover` and `announcesAFilterAgainToARegionThatIsReleasedLater`.

@@ -68,7 +68,7 @@ A region that is cut off delays no other region; see [Outages](replicas.md).
 
 | what the new layout hides | is hidden in a region |
 | --- | --- |
-| Sources and highlights, by its `_source` filter | From before the first cutover of any region, also in open points in time; if it is cut off or over 5 s behind, once it has caught up. Until its own cutover, the region applies both filters. One that a manual cutover holds back keeps its own filter until it is released. |
+| Sources and highlights, by its `_source` filter | From before the first cutover of any region, also in open points in time; if it is cut off, once it has caught up. Until its own cutover, the region applies both filters. One that a manual cutover holds back keeps its own filter until it is released. |
 | Indexed values, by dropping a mapping or by an analyzer that masks them | From its own cutover. Write such values only once every region is `active`. |
 
 ## Deleting by query

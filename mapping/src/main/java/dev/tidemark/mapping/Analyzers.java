@@ -73,6 +73,7 @@ public final class Analyzers {
     private final SynonymCompiler synonyms;
     private final Set<Analyzer> wordAnalyzers = ConcurrentHashMap.newKeySet();
     private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>();
+    private final Analyzer keywordAnalyzer = new KeywordAnalyzer();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
 
     /** The analyzers share these, because each can hold a large word list. */
@@ -107,9 +108,13 @@ public final class Analyzers {
 
     /** Returns the analyzer {@code name}, or throws {@link IllegalArgumentException}. */
     public Analyzer getAnalyzer(String name) {
-        String resolvedName = name.equals("default") && !isDefined(name) ? "standard" : name;
         // As in OpenSearch, cross_fields does not group the default analyzer with the one named "standard".
-        return analyzers.computeIfAbsent(name, _ -> createComponent("analyzer", resolvedName, this::createAnalyzer));
+        return analyzers.computeIfAbsent(name, _ -> createComponent("analyzer", name, this::createAnalyzer));
+    }
+
+    /** Returns the analyzer that emits a text as one token, whatever the index defines under the name {@code keyword}. */
+    public Analyzer getKeywordAnalyzer() {
+        return keywordAnalyzer;
     }
 
     /**
@@ -186,6 +191,11 @@ public final class Analyzers {
     /** Returns the definition of a component. A name without a definition is a type with default parameters. */
     private JsonNode getDefinition(String kind, String name) {
         JsonNode definition = analysis.path(kind).get(name);
+        if (definition == null && kind.equals("analyzer") && name.equals("default")) {
+            return indexingVersion >= 5
+                    ? Json.MAPPER.createObjectNode().put("type", "standard")
+                    : getDefinition(kind, "standard");
+        }
         if (definition == null) {
             ObjectNode builtIn = Json.MAPPER.createObjectNode().put("type", name);
             return kind.equals("filter") && name.equals("edge_ngram") && indexingVersion >= 2

@@ -35,6 +35,10 @@ public record DefinitionUpdate(JsonNode analysisChanges, JsonNode mappingAdditio
                     Layouts.renderMappings(next),
                     path -> checkUnwritten(path, index, generation));
             checkIndexing(Schema.of(previous), Schema.of(next));
+            List<String> exposedFields = HiddenFields.listNewExposures(previous, next);
+            if (!exposedFields.isEmpty()) {
+                throw createRebuildError("the hidden fields " + exposedFields + " become searchable");
+            }
             generations.addFirst(
                     next.computeDefinitionDigest().equals(previous.computeDefinitionDigest())
                             ? generation
@@ -85,6 +89,10 @@ public record DefinitionUpdate(JsonNode analysisChanges, JsonNode mappingAdditio
         }
         for (FieldMapping field : previous.getAllFields()) {
             FieldMapping nextField = Objects.requireNonNull(next.findField(field.getName()));
+            if (previous.getAttributeFields().isAttribute(field.getName())
+                    && !next.getAttributeFields().isAttribute(field.getName())) {
+                throw createRebuildError("the attribute [" + field.getName() + "] becomes a target of [copy_to]");
+            }
             if (!nextField.listAnalysisDefinitions().equals(field.listAnalysisDefinitions())) {
                 throw createRebuildError(
                         "field [" + field.getName()

@@ -37,6 +37,12 @@ final class DynamicTemplates {
         boolean matchesType(String type) {
             return valueType.equals("*") || type.equals("*") || valueType.equals(type);
         }
+
+        boolean dependsOnlyOnPathMatch() {
+            return valueType.equals("*")
+                    && nameFilter.equals(new Filter(Wildcards.compilePattern("*"), null))
+                    && pathFilter.exclude() == null;
+        }
     }
 
     private record Template(Condition condition, List<FieldMapping> copyTargets) {
@@ -108,6 +114,47 @@ final class DynamicTemplates {
                 })
                 .flatMap(template -> template.copyTargets().stream())
                 .toList();
+    }
+
+    /**
+     * Returns the fields that may receive the values of an unmapped path that matches {@code pattern} and begins with {@code prefix}, but is not at or
+     * below one of {@code exemptPatterns}. Conditions on the name and the type exclude no path, because any value can be an object with other ones.
+     */
+    Stream<FieldMapping> streamPossibleTargets(String pattern, String prefix, List<String> exemptPatterns) {
+        CompiledPattern compiled = Wildcards.compilePattern(pattern);
+        CompiledPattern prefixPattern = new CompiledPattern(List.of(prefix, ""));
+        List<FieldMapping> targets = new ArrayList<>();
+        for (Template template : templates) {
+            Condition condition = template.condition();
+            CompiledPattern include = condition.pathFilter().include();
+            CompiledPattern exclude = condition.pathFilter().exclude();
+            // A pattern that matches another one as a text matches all that the other matches.
+            if (mayMatchSameText(include, compiled)
+                    && mayMatchSameText(include, prefixPattern)
+                    && (exclude == null || !(exclude.matchesText(pattern) || exclude.matchesText(prefix + "*")))
+                    && !MappingChanges.selectsPath(exemptPatterns, String.join("*", include.parts()))) {
+                targets.addAll(template.copyTargets());
+            }
+            if (condition.dependsOnlyOnPathMatch() && include.matchesText(pattern)) {
+                break;
+            }
+        }
+        return targets.stream();
+    }
+
+    private static boolean mayMatchSameText(CompiledPattern first, CompiledPattern second) {
+        if (first.parts().size() == 1) {
+            return second.matchesText(first.parts().getFirst());
+        }
+        if (second.parts().size() == 1) {
+            return first.matchesText(second.parts().getFirst());
+        }
+        String firstPrefix = first.parts().getFirst();
+        String secondPrefix = second.parts().getFirst();
+        String firstSuffix = first.parts().getLast();
+        String secondSuffix = second.parts().getLast();
+        return (firstPrefix.startsWith(secondPrefix) || secondPrefix.startsWith(firstPrefix))
+                && (firstSuffix.endsWith(secondSuffix) || secondSuffix.endsWith(firstSuffix));
     }
 
     /** Returns the names of the targets that may miss a value under the templates {@code next}. The first matching template wins. */

@@ -66,6 +66,11 @@ public abstract sealed class FieldMapping implements Mapping
         return docValues;
     }
 
+    /** Returns whether any query, sort or aggregation can read the values. */
+    final boolean isSearchable() {
+        return indexed || docValues || findOnlyQueryType() != null;
+    }
+
     /** Returns whether the mapping has {@code store: true}. The values are nevertheless only in the source. */
     public final boolean isDeclaredStored() {
         return stored;

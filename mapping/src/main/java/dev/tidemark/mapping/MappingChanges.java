@@ -5,7 +5,6 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.mapping.ObjectMapping.Dynamic;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +23,7 @@ public final class MappingChanges {
 
     /** Returns, by field name, the breaking changes, the added fields, and those with other parameters. */
     public static Map<String, String> findChanges(Layout previous, Layout next) {
-        Map<String, String> changes = findBreakingChanges(Schema.of(previous), Schema.of(next));
+        Map<String, String> changes = findBreakingChanges(previous, next);
         JsonNode previousMappings = Json.MAPPER.readTree(previous.mappingsJson());
         JsonNode nextMappings = Json.MAPPER.readTree(next.mappingsJson());
         for (FieldMapping field : Schema.of(next).getAllFields()) {
@@ -50,7 +49,7 @@ public final class MappingChanges {
     public static boolean extendsStrictMappings(Layout previous, Layout next) {
         if (!previous.settingsJson().equals(next.settingsJson())
                 || previous.mappingsJson().equals(next.mappingsJson())
-                || !Layouts.renderMappings(previous).findValues("dynamic").contains(Json.MAPPER.stringNode("strict"))) {
+                || !hasStrictObject(previous)) {
             return false;
         }
         try {
@@ -59,6 +58,10 @@ public final class MappingChanges {
         } catch (ApiException _) {
             return false;
         }
+    }
+
+    public static boolean hasStrictObject(Layout layout) {
+        return Layouts.renderMappings(layout).findValues("dynamic").contains(Json.MAPPER.stringNode("strict"));
     }
 
     private static void mergeDefinition(String path, ObjectNode existing, ObjectNode added) {
@@ -122,7 +125,7 @@ public final class MappingChanges {
     }
 
     /** Returns the definition of a field or multi-field without its own multi-fields, or a missing node. */
-    private static JsonNode findParameters(JsonNode mappings, String fieldName) {
+    static JsonNode findParameters(JsonNode mappings, String fieldName) {
         JsonNode definition = mappings;
         for (String name : fieldName.split("\\.", -1)) {
             definition = definition
@@ -132,8 +135,10 @@ public final class MappingChanges {
         return definition instanceof ObjectNode object ? object.deepCopy().without("fields") : definition;
     }
 
-    /** Returns, by field name, how {@code next} drops or retypes the values that {@code previous} indexes, or exposes those that it hides. */
-    public static Map<String, String> findBreakingChanges(Schema previous, Schema next) {
+    /** Returns, by field name, how {@code nextLayout} drops or retypes the values that {@code previousLayout} indexes, or exposes those that it hides. */
+    public static Map<String, String> findBreakingChanges(Layout previousLayout, Layout nextLayout) {
+        Schema previous = Schema.of(previousLayout);
+        Schema next = Schema.of(nextLayout);
         Map<String, String> changes = new TreeMap<>();
         for (FieldMapping field : previous.getAllFields()) {
             String name = field.getName();
@@ -167,9 +172,9 @@ public final class MappingChanges {
         if (templates != null) {
             addLostTemplateCopies(templates, previous, next, changes);
         }
-        List<String> exposedPatterns = listExposedPatterns(previous, next);
-        if (!exposedPatterns.isEmpty()) {
-            changes.put(StoredDocuments.SOURCE_FIELD, "exposes the hidden fields " + exposedPatterns);
+        List<String> exposedFields = HiddenFields.listNewExposures(previousLayout, nextLayout);
+        if (!exposedFields.isEmpty()) {
+            changes.put(StoredDocuments.SOURCE_FIELD, "exposes the hidden fields " + exposedFields);
         }
         return changes;
     }
@@ -210,19 +215,18 @@ public final class MappingChanges {
         templates
                 .listLostTargets(next.findCopyingTemplates())
                 .forEach(target -> changes.putIfAbsent(target, describeLostCopy("dynamic_templates")));
-        for (FieldMapping field : next.getFields()) {
+        for (FieldMapping field : next.getAllFields()) {
             String name = field.getName();
             String parentPath = name.substring(0, Math.max(0, name.lastIndexOf('.')));
-            if (previous.findDynamic(name) == Dynamic.TRUE && !(next.findMapping(parentPath) instanceof FieldMapping)) {
+            if (previous.appliesTemplates(name) && next.findField(parentPath) == null) {
                 addLostCopies(field, templates.listPossibleTargets(field), next, changes);
             }
         }
         Set<String> prefixes = new TreeSet<>(previous.listObjectPrefixes());
         prefixes.addAll(next.listObjectPrefixes());
         for (String prefix : prefixes) {
-            Dynamic dynamic = next.findDynamic(prefix);
             // Under strict, a document with such a value fails the rebuild.
-            if (previous.findDynamic(prefix) == Dynamic.TRUE && dynamic != Dynamic.TRUE && dynamic != Dynamic.STRICT) {
+            if (previous.appliesTemplates(prefix) && !next.appliesTemplates(prefix) && !next.forbidsPath(prefix)) {
                 templates
                         .listPossibleTargetsBelow(prefix)
                         .forEach(target -> changes.putIfAbsent(
@@ -247,7 +251,6 @@ public final class MappingChanges {
     }
 
     private static boolean isSearchable(Schema schema, FieldMapping field) {
-        return (field.isIndexed() || field.hasDocValues() || field.findOnlyQueryType() != null)
-                && schema.readsPath(field.getName());
+        return field.isSearchable() && schema.readsPath(field.getName());
     }
 }

@@ -103,6 +103,8 @@ final class MappingParser {
         RootMapping result = new RootMapping(
                 root,
                 templates.listTargetGroups().isEmpty() ? null : templates,
+                indexingVersion >= SkippedCopies.MIN_COPYING_VERSION,
+                new SkippedCopies(mappings, templates, indexingVersion),
                 indexingVersion >= UnmappedPaths.MIN_INDEXING_VERSION,
                 source.listStrings("includes"),
                 source.listStrings("excludes"));

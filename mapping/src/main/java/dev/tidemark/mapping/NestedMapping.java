@@ -4,6 +4,7 @@ import dev.tidemark.mapping.ObjectMapping.Dynamic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,20 @@ public final class NestedMapping {
     private final ObjectMapping content;
     private final Map<String, Mapping> mappingsByPath;
     private final Map<String, String> unindexedReasons;
+    private final List<String> includedPaths;
     private final List<FieldMapping> fields;
     private final Map<String, Integer> ordinalsByName = new HashMap<>();
 
-    /** Both maps are sorted by path. {@code unindexedReasons} has the fields whose definitions are unsupported. */
-    NestedMapping(ObjectMapping content, Map<String, Mapping> mappingsByPath, Map<String, String> unindexedReasons) {
+    /**
+     * Both maps are sorted by path. {@code unindexedReasons} has the fields whose definitions are unsupported, and {@code includedPaths} those of them
+     * with {@code include_in_parent}.
+     */
+    NestedMapping(
+            ObjectMapping content,
+            Map<String, Mapping> mappingsByPath,
+            Map<String, String> unindexedReasons,
+            List<String> includedPaths) {
+        this.includedPaths = includedPaths;
         this.content = content;
         this.mappingsByPath = mappingsByPath;
         this.unindexedReasons = unindexedReasons;
@@ -70,6 +80,25 @@ public final class NestedMapping {
 
     Map<String, Mapping> getMappingsByPath() {
         return mappingsByPath;
+    }
+
+    /** Returns false for an object of a second level of {@code nested}. */
+    boolean containsObject(ObjectMapping object) {
+        return object.equals(mappingsByPath.get(object.name()));
+    }
+
+    /** Returns the paths of the objects and fields, also of those whose definitions are unsupported. */
+    Stream<String> streamPaths() {
+        return Stream.concat(mappingsByPath.keySet().stream(), unindexedReasons.keySet().stream());
+    }
+
+    /** Throws if an object can have values that OpenSearch adds to it from a second level of {@code nested}. */
+    public void checkIncludedObjects() {
+        if (!includedPaths.isEmpty()) {
+            throw Schema.createQueryError("[exists] of the [nested] object [" + getPath()
+                    + "] would miss the values of " + includedPaths
+                    + " with [include_in_parent], because only one level of [nested] is supported");
+        }
     }
 
     /** Returns the innermost object above or at {@code path}, which starts with {@link #getPath} and a dot. */

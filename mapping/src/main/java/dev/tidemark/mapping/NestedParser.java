@@ -3,6 +3,7 @@ package dev.tidemark.mapping;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.mapping.ObjectMapping.Dynamic;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class NestedParser {
     private final BiFunction<String, JsonObjectReader, FieldMapping> leafParser;
     private Map<String, Mapping> mappingsByPath = Map.of();
     private Map<String, String> unindexedReasons = Map.of();
+    private List<String> includedPaths = List.of();
     private int fieldCount;
 
     /** {@code leafParser} takes a field's path and parameters, and reads neither {@code fields} nor {@code copy_to}. */
@@ -47,12 +49,14 @@ final class NestedParser {
     NestedMapping parseNested(String path, JsonNode definition, Dynamic parentDynamic) {
         mappingsByPath = new TreeMap<>();
         unindexedReasons = new TreeMap<>();
+        includedPaths = new ArrayList<>();
         Dynamic inherited = switch (parentDynamic) {
             case STRICT -> Dynamic.NESTED_STRICT;
             case FALSE -> Dynamic.FALSE;
             default -> Dynamic.NESTED;
         };
-        return new NestedMapping(parseObject(path, definition, inherited), mappingsByPath, unindexedReasons);
+        return new NestedMapping(
+                parseObject(path, definition, inherited), mappingsByPath, unindexedReasons, includedPaths);
     }
 
     private ObjectMapping parseObject(String path, JsonNode definition, Dynamic inheritedDynamic) {
@@ -83,6 +87,9 @@ final class NestedParser {
         }
         if (type.equals("nested")) {
             unindexedReasons.put(path, "only one level of [nested] is supported");
+            if (definition.path("include_in_parent").asBoolean(false)) {
+                includedPaths.add(path);
+            }
             return ObjectMapping.createNested(
                     path, parseStructure(path, definition, dynamic == Dynamic.NESTED_STRICT), null);
         }

@@ -396,6 +396,7 @@ public final class Schema {
             return scope.resolveField(path);
         }
         if (mapping != null) {
+            root.skippedCopies().checkField(path);
             return mapping instanceof FieldMapping field ? field : null;
         }
         ObjectMapping parent = root.object().findEnclosingObject(path);
@@ -422,6 +423,7 @@ public final class Schema {
             scope.checkPattern(pattern);
             return;
         }
+        root.skippedCopies().checkPattern(pattern);
         String prefix = pattern.substring(0, pattern.indexOf('*'));
         for (String name : rootIncludingNames) {
             if (name.startsWith(prefix) || prefix.startsWith(name + ".")) {
@@ -486,11 +488,29 @@ public final class Schema {
     /** Returns the treatment of a value at {@code path}, or null if that is mapped or is below a field. */
     @Nullable
     Dynamic findDynamic(String path) {
+        return findDynamic(path, false);
+    }
+
+    /** Returns whether {@code path} is unmapped, and a dynamic template that matches it would copy its values. */
+    boolean appliesTemplates(String path) {
+        Dynamic dynamic = findDynamic(path, root.copiesNestedValues());
+        return dynamic == Dynamic.TRUE || dynamic == Dynamic.NESTED;
+    }
+
+    /** Returns whether a document with a value at the unmapped {@code path} is rejected. */
+    boolean forbidsPath(String path) {
+        Dynamic dynamic = findDynamic(path, true);
+        return dynamic == Dynamic.STRICT || dynamic == Dynamic.NESTED_STRICT;
+    }
+
+    private @Nullable Dynamic findDynamic(String path, boolean entersNested) {
         Mapping mapping = root.object();
         for (String name : path.split("\\.", -1)) {
-            if (!(mapping instanceof ObjectMapping object)) {
+            if (!(mapping instanceof ObjectMapping parent)) {
                 return null;
             }
+            ObjectMapping object =
+                    entersNested && parent.nested() != null ? parent.nested().getContent() : parent;
             mapping = object.properties().get(name);
             if (mapping == null || !object.enabled()) {
                 return object.enabled() ? object.dynamic() : Dynamic.FALSE;
@@ -511,14 +531,22 @@ public final class Schema {
                         .toList();
     }
 
+    /** Returns the path of every object and field, also within {@code nested} objects. */
+    List<String> listMappedPaths() {
+        return Stream.concat(
+                        mappingsByPath.keySet().stream(),
+                        nestedMappings.stream().flatMap(NestedMapping::streamPaths))
+                .distinct()
+                .toList();
+    }
+
     /** Returns the empty prefix, and the path of each mapping that takes JSON objects, followed by a dot. */
     List<String> listObjectPrefixes() {
         return Stream.concat(
                         Stream.of(""),
-                        mappingsByPath.values().stream()
-                                .filter(mapping ->
-                                        mapping instanceof ObjectMapping || mapping instanceof GeoPointMapping)
-                                .map(mapping -> mapping.getName() + "."))
+                        listMappedPaths().stream()
+                                .filter(path -> findField(path) == null || findField(path) instanceof GeoPointMapping)
+                                .map(path -> path + "."))
                 .toList();
     }
 
@@ -552,7 +580,7 @@ public final class Schema {
                 case KeywordMapping keyword -> keyword.findNormalizer();
                 case null, default -> null;
             };
-            return fieldAnalyzer == null ? analyzers.getAnalyzer("keyword") : fieldAnalyzer;
+            return fieldAnalyzer == null ? analyzers.getKeywordAnalyzer() : fieldAnalyzer;
         }
 
         @Override

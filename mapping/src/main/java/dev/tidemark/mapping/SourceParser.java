@@ -43,6 +43,8 @@ final class SourceParser {
     private final AnalysisBudget budget = AnalysisBudget.getCurrent();
     private final Consumer<ApiException> onStrictViolation;
     private final @Nullable DynamicTemplates templates;
+    private final boolean copiesNestedValues;
+    private final @Nullable Consumer<IndexableField> rootDocument;
     private final String id;
     private final JsonParser parser;
     private final int sourceLength;
@@ -52,6 +54,9 @@ final class SourceParser {
     /** Is a {@link NestedWriter} within an object of a {@code nested} field that is being indexed. */
     private @Nullable Consumer<IndexableField> document;
 
+    /** The {@code nested} field whose object is being parsed, if the templates apply within it. */
+    private @Nullable NestedMapping copyingScope;
+
     private @Nullable Map<NestedMapping, NestedWriter> nestedWriters;
     private boolean hasUnmappedName;
 
@@ -59,7 +64,7 @@ final class SourceParser {
     private @Nullable Set<FieldMapping> filledFields;
 
     private SourceParser(
-            @Nullable DynamicTemplates templates,
+            RootMapping root,
             String id,
             JsonParser parser,
             int sourceLength,
@@ -70,7 +75,9 @@ final class SourceParser {
         this.onUnmappedPath = onUnmappedPath;
         this.onStrictViolation = onStrictViolation;
         this.sourceLength = sourceLength;
-        this.templates = templates;
+        templates = root.copyingTemplates();
+        copiesNestedValues = templates != null && root.copiesNestedValues();
+        rootDocument = document;
         this.id = id;
         this.parser = parser;
         this.maxDepth = maxDepth;
@@ -122,14 +129,7 @@ final class SourceParser {
                 throw createError(id, "the source is not a JSON object");
             }
             SourceParser pass = new SourceParser(
-                    root.copyingTemplates(),
-                    id,
-                    parser,
-                    source.length,
-                    maxDepth,
-                    document,
-                    onStrictViolation,
-                    onUnmappedPath);
+                    root, id, parser, source.length, maxDepth, document, onStrictViolation, onUnmappedPath);
             pass.parseValue(root.object());
             if (parser.nextToken() != null) {
                 throw createError(id, "the source has content after its JSON object");
@@ -189,7 +189,9 @@ final class SourceParser {
         } else if (mapping instanceof FieldMapping field) {
             parseField(field, token);
         } else if (mapping instanceof ObjectMapping object && object.nested() != null) {
+            copyingScope = copiesNestedValues ? object.nested() : null;
             parseNestedObject(object.nested());
+            copyingScope = null;
         } else if (token == JsonToken.START_OBJECT) {
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 parser.nextToken();
@@ -199,9 +201,7 @@ final class SourceParser {
                                 : findUnmappedField(mapping, name));
             }
         } else if (mapping instanceof UnmappedField field && templates != null && token != JsonToken.VALUE_NULL) {
-            String text = parser.getString();
-            budget.chargeSteps(templates.countSteps(field.name().length()));
-            templates.listCopyTargets(field.name(), token, text).forEach(target -> addValue(target, text, token));
+            copyUnmappedValue(templates, field, token);
         } else if (mapping instanceof ObjectMapping object && object.enabled() && token != JsonToken.VALUE_NULL) {
             throw createError(id, "field [" + object.name() + "] is mapped as an object, but has a scalar value");
         } else if (document instanceof NestedWriter writer
@@ -217,6 +217,19 @@ final class SourceParser {
         document = target;
         parseValue(mapping);
         document = outerDocument;
+    }
+
+    /** The targets of a template are outside every {@code nested} object. */
+    private void copyUnmappedValue(DynamicTemplates copyingTemplates, UnmappedField field, JsonToken token) {
+        Consumer<IndexableField> enclosingDocument = document;
+        if (enclosingDocument instanceof NestedWriter writer) {
+            writer.addUnindexedValue();
+        }
+        String text = parser.getString();
+        budget.chargeSteps(copyingTemplates.countSteps(field.name().length()));
+        document = rootDocument;
+        copyingTemplates.listCopyTargets(field.name(), token, text).forEach(target -> addValue(target, text, token));
+        document = enclosingDocument;
     }
 
     private void parseNestedObject(NestedMapping nested) {
@@ -277,7 +290,10 @@ final class SourceParser {
         hasUnmappedName |= object.dynamic() == Dynamic.UNSPECIFIED;
         return switch (object.dynamic()) {
             case TRUE -> findUnmappedField(object, name);
-            case NESTED -> ObjectMapping.UNINDEXED_VALUE;
+            case NESTED ->
+                copyingScope != null && copyingScope.containsObject(object)
+                        ? findUnmappedField(object, name)
+                        : ObjectMapping.UNINDEXED_VALUE;
             default -> null;
         };
     }

@@ -62,6 +62,46 @@ class DefinitionUpdateTest {
         assertThatThrownBy(() -> applyChange(INDEX, change)).hasMessageContaining("this needs a rebuild");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'analysis': {'analyzer': {'standard': {'type': 'english'}}}}",
+                "{'analysis': {'filter': {'stops': {'stopwords': ['a']}}}}"
+            })
+    void requiresARebuildToChangeTheAnalyzerThatVersion4UsesByDefault(String change) {
+        IndexMetadata index = createIndex("""
+                {'settings': {'analysis': {'filter': {'stops': {'type': 'stop'}}, 'analyzer': {'standard': {'tokenizer': 'standard', 'filter': ['stops']}}}},
+                 'mappings': {'properties': {'body': {'type': 'text'}}}}""", 4);
+
+        assertThatThrownBy(() -> applyChange(index, change)).hasMessageContaining("this needs a rebuild");
+    }
+
+    @Test
+    void requiresARebuildOnlyToIndexAHiddenField() {
+        IndexMetadata index = createIndex(
+                "{'mappings': {'_source': {'excludes': ['email', 'note']}, 'properties': {'note': {'type': 'text'}}}}",
+                Layout.CURRENT_INDEXING_VERSION);
+        String addition =
+                "{'mappings': {'properties': {'email': {'type': 'keyword', 'doc_values': false, 'index': %s}}}}";
+
+        assertThatThrownBy(() -> applyChange(index, addition.formatted(true)))
+                .hasMessageContaining("hidden fields [email]");
+        assertThat(applyChange(index, addition.formatted(false))).isNotEqualTo(index);
+        assertThat(applyChange(
+                        index, "{'mappings': {'properties': {'note': {'type': 'text', 'search_analyzer': 'simple'}}}}"))
+                .isNotEqualTo(index);
+    }
+
+    @Test
+    void requiresARebuildToCopyToAnAttribute() {
+        IndexMetadata index = createIndex(
+                "{'mappings': {'properties': {'price': {'type': 'long'}}}}", Layout.CURRENT_INDEXING_VERSION);
+
+        assertThatThrownBy(() -> applyChange(
+                        index, "{'mappings': {'properties': {'bid': {'type': 'long', 'copy_to': 'price'}}}}"))
+                .hasMessageContaining("attribute [price]");
+    }
+
     @Test
     void addsOnlyForbiddenFieldsToAnIndexWithUnknownPaths() {
         assertThat(applyChange(UNTRACKED_INDEX, "{'mappings': {'properties': {'strict.size': {'type': 'long'}}}}"))
@@ -88,6 +128,12 @@ class DefinitionUpdateTest {
         assertThat(paths.overlapsPath("attributes.other")).isTrue();
         assertThat(paths.overlapsPath("size")).isFalse();
         assertThat(paths.addPaths(List.of("color")).overlapsPath("size")).isTrue();
+    }
+
+    private static IndexMetadata createIndex(String definition, int indexingVersion) {
+        Layout layout = Layouts.parseLayout(parseJson(definition), null, Settings.DEFAULTS, indexingVersion);
+        return INDEX.withGenerations(
+                List.of(INDEX.getTargetGeneration().withLayout(layout)), INDEX.activeGenerations(), null);
     }
 
     private static IndexMetadata applyChange(IndexMetadata index, String change) {

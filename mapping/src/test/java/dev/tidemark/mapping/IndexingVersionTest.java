@@ -216,6 +216,16 @@ class IndexingVersionTest {
                 .isSameAs(schema.getAnalyzers().getAnalyzer(expectedAnalyzer));
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, f=coat", "5, f=coats"})
+    void ignoresADefinitionNamedStandardForTheDefaultAnalyzerInVersion5(int indexingVersion, String expectedValues)
+            throws IOException {
+        Schema schema = createSchema(
+                "{'analyzer': {'standard': {'type': 'english'}}}", "{'f': {'type': 'text'}}", indexingVersion);
+
+        assertThat(describeValues(schema, "{'f': 'coats'}")).isEqualTo(expectedValues);
+    }
+
     static Schema createSchema(String analysis, String properties, int indexingVersion) {
         String settings = ("{'analysis': " + analysis + "}").replace('\'', '"');
         String mappings = ("{'properties': " + properties + "}").replace('\'', '"');

@@ -47,7 +47,11 @@ class MappingChangesTest {
             [%s], 'date_detection': false | 'o': {} | [all]
             [%s] | 'o': {'dynamic': false} | [all]
             [%s] | 'o': {}, 'p': {'enabled': false} | [all]
-            [%s] | 'o': {}, 'p': {'type': 'nested'} | [all]
+            [%s] | 'o': {}, 'p': {'type': 'nested'} | []
+            [%s] | 'o': {}, 'p': {'type': 'nested', 'dynamic': 'strict'} | []
+            [%s] | 'o': {}, 'p': {'type': 'nested', 'dynamic': false} | [all]
+            [%s] | 'o': {}, 'p': {'type': 'nested', 'properties': {'k': {'type': 'keyword'}}} | [all]
+            [%s] | 'o': {}, 'p': {'type': 'nested', 'properties': {'k': {'type': 'ip'}}} | [all]
             [%s, {'u': {'match': 'a*', 'mapping': {}}}] | 'o': {} | []
             [{'u': {'match': 'a*', 'mapping': {}}}, %s] | 'o': {} | [all]
             [{'u': {'match_mapping_type': 'long', 'mapping': {}}}, %s] | 'o': {} | []
@@ -79,8 +83,6 @@ class MappingChangesTest {
     }
 
     private static String findBrokenFields(Layout previous, Layout next) {
-        return MappingChanges.findBreakingChanges(Schema.of(previous), Schema.of(next))
-                .keySet()
-                .toString();
+        return MappingChanges.findBreakingChanges(previous, next).keySet().toString();
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Layout;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NestedMappingTest {
     private static final String MAPPINGS = """
@@ -38,14 +40,12 @@ class NestedMappingTest {
 
     @Test
     void findsTheBreakingChangesOfItsFields() {
-        Schema nested = Schema.of(VERSION_4);
-        Schema flat = Schema.of(createLayout(MAPPINGS.replace("nested", "object"), 4));
-        assertThat(MappingChanges.findBreakingChanges(Schema.of(VERSION_3), nested))
-                .isEmpty();
+        Layout nested = VERSION_4;
+        Layout flat = createLayout(MAPPINGS.replace("nested", "object"), 4);
+        assertThat(MappingChanges.findBreakingChanges(VERSION_3, nested)).containsOnlyKeys("_source");
         assertThat(MappingChanges.findBreakingChanges(nested, flat)).containsOnlyKeys("v.cost", "v.size");
         assertThat(MappingChanges.findBreakingChanges(flat, nested)).containsOnlyKeys("v.cost", "v.size");
-        assertThat(MappingChanges.findBreakingChanges(
-                        nested, Schema.of(createLayout(MAPPINGS.replace("keyword", "ip"), 4))))
+        assertThat(MappingChanges.findBreakingChanges(nested, createLayout(MAPPINGS.replace("keyword", "ip"), 4)))
                 .containsOnlyKeys("v.size");
     }
 
@@ -56,6 +56,32 @@ class NestedMappingTest {
         assertThat(added.isForbiddenAddition("v.color")).isTrue();
         assertThat(added.isForbiddenAddition("v.cost")).isFalse();
         assertThat(added.isForbiddenAddition("v.other")).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            3 | 'dynamic': true | rebuild
+            4 | 'dynamic': true | rebuild
+            4 | 'properties': {'w': {'dynamic': true}} | rebuild
+            4 | 'properties': {'w': {'type': 'keyword'}} |
+            5 | 'dynamic': true |
+            5 | 'properties': {'w': {'type': 'nested', 'dynamic': true}} | one level
+            5 | 'properties': {'w': {'type': 'nested'}} |
+            """)
+    void refusesTheTargetOfATemplateThatSkipsItsValues(int indexingVersion, String parameters, String expectedReason) {
+        String mappings = """
+                {'dynamic': 'strict', 'dynamic_templates': [{'t': {'mapping': {'copy_to': 'all'}}}],
+                 'properties': {'all': {'type': 'text'}, 'title': {'type': 'text'}, 'v': {'type': 'nested', %s}}}""".formatted(parameters);
+        Schema schema = Schema.of(createLayout(mappings.replace('\'', '"'), indexingVersion));
+
+        assertThat(schema.resolveField("title")).isNotNull();
+        schema.checkPattern("t*");
+        if (expectedReason == null) {
+            assertThat(schema.resolveField("all")).isNotNull();
+        } else {
+            assertThatThrownBy(() -> schema.resolveField("all")).hasMessageContaining(expectedReason);
+            assertThatThrownBy(() -> schema.checkPattern("a*")).hasMessageContaining(expectedReason);
+        }
     }
 
     private static Layout createLayout(String mappings, int indexingVersion) {

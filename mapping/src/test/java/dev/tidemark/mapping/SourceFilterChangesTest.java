@@ -20,12 +20,12 @@ class SourceFilterChangesTest {
             {}; {'includes': ['title'], 'excludes': ['cost']}; false
             """)
     void requiresAConfirmationToExposeHiddenFields(String previous, String next, boolean expectedBreaking) {
-        assertThat(MappingChanges.findBreakingChanges(createSchema(previous), createSchema(next))
+        assertThat(MappingChanges.findBreakingChanges(createLayout(previous), createLayout(next))
                         .containsKey("_source"))
                 .isEqualTo(expectedBreaking);
     }
 
-    private static Schema createSchema(String sourceFilter) {
-        return Schema.of(new Layout(1, 0, false, "{}", ("{'_source': " + sourceFilter + "}").replace('\'', '"')));
+    private static Layout createLayout(String sourceFilter) {
+        return new Layout(1, 0, false, "{}", ("{'_source': " + sourceFilter + "}").replace('\'', '"'));
     }
 }

@@ -215,7 +215,7 @@ public record IndexMetadata(
                 .filter(_ -> rebuild.sourceFilterSeqNo() > 0 && rebuild.allowsCutover(region));
         Predicate<Generation> isNewer = generation ->
                 generation.publicNumber() > getActiveGeneration(region).publicNumber();
-        return released.filter(isNewer).or(() -> announced.filter(isNewer));
+        return announced.filter(isNewer).or(() -> released.filter(isNewer));
     }
 
     /** Returns the generation that regions keep current after their cutover, for a rollback. */

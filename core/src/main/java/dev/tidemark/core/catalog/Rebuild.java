@@ -86,6 +86,20 @@ public record Rebuild(
         }
     }
 
+    public Rebuild withGeneration(int publicNumber) {
+        return new Rebuild(
+                publicNumber,
+                state,
+                manualCutover,
+                cutoverRegions,
+                error,
+                heldRegions,
+                fallback,
+                rollbackSeqNo,
+                missedGenerations,
+                sourceFilterSeqNo);
+    }
+
     public Rebuild withFallback(@Nullable Fallback newFallback) {
         return new Rebuild(
                 generation,

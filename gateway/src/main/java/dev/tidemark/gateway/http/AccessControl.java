@@ -38,10 +38,10 @@ final class AccessControl {
         keys = keyFile == null ? null : ApiKeys.readFile(keyFile);
     }
 
-    /** Keeps the current keys if the file is unreadable or malformed. */
+    /** Keeps the current keys if the file is unreadable, malformed or empty. */
     synchronized void reloadKeys() {
         try {
-            keys = keyFile == null ? null : ApiKeys.readFile(keyFile);
+            keys = keyFile == null ? null : ApiKeys.rereadFile(keyFile);
             lastReloadError = "";
         } catch (IllegalArgumentException | UncheckedIOException e) {
             String error = String.valueOf(e.getMessage());

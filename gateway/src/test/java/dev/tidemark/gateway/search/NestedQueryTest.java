@@ -88,6 +88,51 @@ class NestedQueryTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'type': 'nested', 'include_in_parent': true}; [include_in_parent]
+            {'type': 'keyword', 'store': true, 'index': false, 'doc_values': false}; [v.shipping]
+            """)
+    void refusesExistsOfAnObjectWhoseValuesAreNotAllIndexed(String shippingMapping, String expectedReason)
+            throws IOException {
+        try (SmallIndex offers =
+                new SmallIndex("", "'v': {'type': 'nested', 'properties': {'shipping': " + shippingMapping + "}}")) {
+            offers.assertRefused(
+                    "{'query': " + createNested("{'exists': {'field': 'v'}}", "avg") + "}", expectedReason);
+        }
+    }
+
+    @Test
+    void matchesExistsOfTheParentOfItsPath() throws IOException {
+        try (SmallIndex shops = new SmallIndex(
+                "",
+                "'shop.v': {'type': 'nested', 'properties': {'size': {'type': 'keyword'}}}",
+                "{'shop': {'v': [{'size': 'M'}]}}",
+                "{'shop': {'v': [{}]}}")) {
+            String query = "{'nested': {'path': 'shop.v', 'query': {'exists': {'field': '%s'}}}}";
+            assertThat(shops.searchIds(query.formatted("shop"))).containsExactly(1);
+            assertThat(shops.searchIds(query.formatted("sho"))).isEmpty();
+        }
+    }
+
+    @Test
+    void findsTheUnmappedValuesThatATemplateCopies() throws IOException {
+        try (SmallIndex variants = new SmallIndex(
+                """
+                {'mappings': {'dynamic_templates': [{'t': {'path_match': 'v.*', 'mapping': {'copy_to': 'all'}}}],
+                  'properties': {'all': {'type': 'text'},
+                    'v': {'type': 'nested', 'properties': {'size': {'type': 'keyword'}, 'raw': {'dynamic': false}}}}}}""",
+                List.of(
+                        "{'v': [{'size': 'M'}, {'color': 'red'}]}",
+                        "{'v': {'trim': {'colors': ['blue', 'red']}}}",
+                        "{'v': {'size': 'red'}}",
+                        "{'v': {'raw': {'color': 'red'}}}"))) {
+            assertThat(variants.searchIds("{'match': {'all': 'red'}}")).containsExactlyInAnyOrder(1, 2);
+            assertThat(variants.searchIds(createNested("{'exists': {'field': 'v'}}", "avg")))
+                    .containsExactlyInAnyOrder(1, 2, 3);
+        }
+    }
+
     private static String createNested(String query, String scoreMode) {
         return "{'nested': {'path': 'v', 'score_mode': '" + scoreMode + "', 'query': " + query + "}}";
     }

@@ -146,7 +146,12 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         if (allowed.equals(rebuild)) {
             return catalog;
         }
-        return putRebuild(index, index.generations(), index.activeGenerations(), allowed);
+        // A region applies an announced filter from its release, so the next cutover awaits this record.
+        return putRebuild(
+                index,
+                index.generations(),
+                index.activeGenerations(),
+                allowed.sourceFilterSeqNo() == 0 ? allowed : allowed.withSourceFilterSeqNo(seqNo));
     }
 
     /** Switches {@code region} to its next generation, unless that waits for an operator. */
@@ -363,7 +368,8 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     private IndexMetadata renumberGenerations(IndexMetadata index, int firstNumber) {
         List<Integer> oldNumbers =
                 index.generations().stream().map(Generation::number).toList();
-        IntUnaryOperator renumber = number -> firstNumber + oldNumbers.indexOf(number);
+        IntUnaryOperator renumber =
+                number -> oldNumbers.contains(number) ? firstNumber + oldNumbers.indexOf(number) : number;
         List<Generation> generations = index.generations().stream()
                 .map(old -> createGeneration(renumber.applyAsInt(old.number()), old.layout(), Generation.Source.HOME))
                 .toList();
@@ -373,9 +379,13 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
             return index.withGenerations(generations, activeGenerations, null);
         }
         Rebuild rebuild = getRebuild(index);
+        // A fallback whose generation is gone stays, because only a rebuild of release 0.1.0 has none.
         Rebuild.Fallback fallback = Optional.ofNullable(rebuild.fallback())
-                .filter(old -> oldNumbers.contains(old.generationNumber()))
-                .map(old -> new Rebuild.Fallback(renumber.applyAsInt(old.generationNumber()), old.retentionMillis(), 0))
+                .map(old -> new Rebuild.Fallback(
+                        renumber.applyAsInt(old.generationNumber()),
+                        old.retentionMillis(),
+                        renumber.applyAsInt(old.previousGenerationNumber()),
+                        renumber.applyAsInt(old.strictGenerationNumber())))
                 .orElse(null);
         return index.withGenerations(
                 generations,

@@ -5,7 +5,6 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
@@ -130,11 +129,10 @@ public final class MembershipEditor {
         checkRegion(topology, region);
         Topology next = removeNodes(node -> node.region().equals(region), removeKey(topology.votingSets(), region));
         checkRoles(next, "cannot remove region [" + region + "] before a log node is added");
+        RegionRemoval removal = new RegionRemoval(region);
+        catalog.deletedIndexes().forEach(deleted -> removal.checkDeletedIndex(deleted.index(), topology.listRegions()));
         return createCatalog(
-                next,
-                catalog.indexes().stream()
-                        .map(index -> removeRegion(index, region))
-                        .toList());
+                next, catalog.indexes().stream().map(removal::removeRegion).toList());
     }
 
     /** Changes the layouts only. {@link ShardBalancer} then adds or drops the copies. */
@@ -256,21 +254,6 @@ public final class MembershipEditor {
                 base.indexes().stream()
                         .map(other -> other.id() == index.id() ? placed : other)
                         .toList());
-    }
-
-    private static IndexMetadata removeRegion(IndexMetadata index, String region) {
-        Map<String, Integer> activeGenerations = removeKey(index.activeGenerations(), region);
-        List<Generation> generations = index.generations().stream()
-                .filter(generation -> activeGenerations.keySet().stream()
-                        .anyMatch(other -> index.findHeldGeneration(other, generation.number())
-                                .isPresent()))
-                .map(generation -> generation.withPlacements(removeKey(generation.placement(), region)))
-                .toList();
-        Rebuild rebuild = index.rebuild();
-        if (rebuild != null) {
-            rebuild = rebuild.allowCutover(List.copyOf(activeGenerations.keySet()), _ -> false);
-        }
-        return index.withGenerations(generations, activeGenerations, rebuild);
     }
 
     private Topology removeNodes(Predicate<NodeSpec> removed, Map<String, VotingSet> votingSets) {

@@ -84,7 +84,9 @@ final class CatalogService {
         return parseOnWorker(() -> {
             ObjectNode body = IndexDefinitions.parseBody(request.body());
             List<UpdateAliasesRequest.Action> aliases = UpdateAliasesRequest.extractAliases(name, body);
+            List<String> confirmedFields = RebuildOptions.extractConfirmedFields(body);
             Layout layout = Layouts.parseLayout(body, null, term.settings(), indexingVersion);
+            RebuildOptions.checkNewIndex(layout, confirmedFields);
             return editor -> {
                 DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
                 FieldTypeVersions.checkLayout(layout, editor.catalog());

@@ -5,18 +5,16 @@ import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.home.catalog.CatalogEditor;
-import dev.tidemark.mapping.HiddenFields;
+import dev.tidemark.mapping.MappingChanges;
+import dev.tidemark.mapping.Schema;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Delays a cutover that hides fields until the other connected regions hide them too. The regions pass one record at different
+ * Delays a cutover that hides fields until the other connected regions hide them too, whatever their lag. The regions pass one record at different
  * times, so the target's {@code _source} filter takes effect with an earlier catalog.
  */
 record SourceFilterBarrier(RegionMonitor regions) {
-    /** A region with a higher or unknown lag is catching up, and delays no other. */
-    private static final long MAX_AWAITED_LAG_MS = 5_000;
-
     /** Returns the catalog that replaces the cutover of {@code region} to the target generation, or empty if that may proceed. */
     Optional<Catalog> planDelay(CatalogEditor editor, IndexMetadata index, String region) {
         Catalog catalog = editor.catalog();
@@ -41,17 +39,15 @@ record SourceFilterBarrier(RegionMonitor regions) {
     }
 
     private static boolean exposesFields(IndexMetadata index, String region) {
-        return !HiddenFields.listExposedFields(
-                        index.getTargetGeneration().layout(),
-                        index.getActiveGeneration(region).layout())
+        return !MappingChanges.listExposedPatterns(
+                        Schema.of(index.getTargetGeneration().layout()),
+                        Schema.of(index.getActiveGeneration(region).layout()))
                 .isEmpty();
     }
 
     private boolean isAwaited(String region, long seqNo) {
         return regions.findRecentStatus(region)
-                .map(status -> status.point().seqNo() < seqNo
-                        && status.lagMs() != null
-                        && status.lagMs() <= MAX_AWAITED_LAG_MS)
+                .map(status -> status.point().seqNo() < seqNo)
                 .orElseGet(() -> regions.isReachable(region));
     }
 }

@@ -70,8 +70,7 @@ record RebuildDryRun(DocumentStore store, Settings settings) {
         }
         return new DryRunRequest.Page(
                 MappingChanges.findChanges(previous, layout),
-                List.copyOf(MappingChanges.findBreakingChanges(Schema.of(previous), schema)
-                        .keySet()),
+                List.copyOf(MappingChanges.findBreakingChanges(previous, layout).keySet()),
                 documentCount,
                 errorsById,
                 endHash);

@@ -519,7 +519,7 @@ class RebuildTest {
     @Test
     void requiresAConfirmationForARollbackThatUnmasksAHiddenField() {
         String definition = """
-                {'keep_previous':'1h','confirm_field_changes':['price'],
+                {'keep_previous':'1h','confirm_field_changes':['price','_source'],
                  'mappings':{'_source':{'excludes':['email']},'properties':{'email':{'type':'keyword','normalizer':'masked'}}},
                  'settings':{'analysis':{'normalizer':{'masked':{'char_filter':['mask']}},
                    'char_filter':{'mask':{'type':'pattern_replace','pattern':'PATTERN'}}}}}""";
@@ -564,6 +564,49 @@ class RebuildTest {
         reportRegion("us", (shard, _) -> createBackfillingReplica(shard, 0, null));
         reportReady("eu");
         assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 2));
+    }
+
+    @Test
+    void hidesAFieldInARegionThatIsFarBehindBeforeTheFirstCutover() {
+        beginRebuild("{'mappings':{'_source':{'excludes':['cost']}}}");
+        Tick oldTick = home.getApplied().tick();
+        LinkStatus link = new LinkStatus("us-1", "us", List.of(), oldTick.seqNo(), 0, 0, 0, false);
+        home.call(new RegionReport(
+                new RegionStatus("eu", "eu-1", oldTick, 60_000L, Map.of(INDEX_NAME, 1), link, Map.of(), List.of())));
+
+        List.of("us", "us").forEach(this::reportReady);
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 1));
+
+        reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 0, null));
+        reportReady("us");
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 2, "eu", 1));
+    }
+
+    @Test
+    void requiresAConfirmationForARebuildThatIndexesAHiddenField() {
+        beginRebuild("{'confirm_field_changes':['price'],'mappings':{'_source':{'excludes':['email']}}}");
+        List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+        String mappings = "'mappings':{'_source':{'excludes':['email']},'properties':{'email':{'type':'keyword'}}}";
+
+        assertFailure(new BeginRebuildRequest(INDEX_NAME, encodeJson("{" + mappings + "}")), 400);
+
+        assertThat(beginRebuild("{'confirm_field_changes':['_source']," + mappings + "}")
+                        .number())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void requiresAConfirmationForAnIndexWhoseTemplateCopiesAHiddenField() {
+        String mappings = """
+                'mappings':{'_source':{'excludes':['email']},'properties':{'all':{'type':'text'}},
+                  'dynamic_templates':[{'t':{'mapping':{'copy_to':'all'}}}]}""";
+
+        assertFailure(new CreateIndexRequest("sellers", encodeJson("{" + mappings + "}")), 400);
+
+        assertThat(home.createIndex("sellers", "{'confirm_field_changes':['_source']," + mappings + "}")
+                        .catalog()
+                        .findIndex("sellers"))
+                .isPresent();
     }
 
     @Test

@@ -33,17 +33,32 @@ public final class ApiKeys {
         this.entries = entries;
     }
 
-    /** An error names the line and does not quote it, because it may hold a pasted key. */
     public static ApiKeys readFile(Path file) {
-        List<String> lines;
+        return parseLines(file, readLines(file));
+    }
+
+    /** Unlike {@link #readFile}, rejects a file of 0 bytes, which a copy has truncated and not yet written. */
+    public static ApiKeys rereadFile(Path file) {
+        List<String> lines = readLines(file);
+        if (lines.isEmpty()) {
+            throw new IllegalArgumentException(file + " has 0 bytes; to revoke every key, write a comment line to it");
+        }
+        return parseLines(file, lines);
+    }
+
+    private static List<String> readLines(Path file) {
         try {
-            lines = Files.readAllLines(file);
+            return Files.readAllLines(file);
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "cannot read " + file + ", which 'tidemark init' writes: "
                             + e.getClass().getSimpleName(),
                     e);
         }
+    }
+
+    /** An error names the line and does not quote it, because it may hold a pasted key. */
+    private static ApiKeys parseLines(Path file, List<String> lines) {
         List<Entry> entries = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++) {
             String line = lines.get(i).replace("\uFEFF", "").strip();

@@ -6,8 +6,9 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.mapping.HiddenFields;
 import dev.tidemark.mapping.MappingChanges;
-import dev.tidemark.mapping.Schema;
+import dev.tidemark.mapping.StoredDocuments;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +37,7 @@ public record RebuildOptions(
                 extractChoice(body, "source", List.of("auto", "home", "local")).equals("home");
         boolean manual =
                 extractChoice(body, "cutover", List.of("auto", "manual")).equals("manual");
-        List<String> confirmedFields =
-                new JsonObjectReader(body, "rebuild", "illegal_argument_exception").listStrings(CONFIRMED_FIELDS_KEY);
+        List<String> confirmedFields = extractConfirmedFields(body);
         Duration keepPrevious;
         try {
             keepPrevious = Units.parseDuration(new JsonObjectReader(body, "rebuild", "illegal_argument_exception")
@@ -45,14 +45,34 @@ public record RebuildOptions(
         } catch (IllegalArgumentException e) {
             throw ApiException.illegalArgument("invalid [keep_previous]: " + e.getMessage());
         }
-        body.remove(List.of(CONFIRMED_FIELDS_KEY, "keep_previous"));
+        body.remove("keep_previous");
         return new RebuildOptions(
                 fromHome ? Generation.Source.HOME : Generation.Source.LOCAL, manual, confirmedFields, keepPrevious);
     }
 
+    /** Removes {@link #CONFIRMED_FIELDS_KEY}, which the body of a new index may have too, and returns its names. */
+    public static List<String> extractConfirmedFields(ObjectNode body) {
+        List<String> confirmedFields =
+                new JsonObjectReader(body, "rebuild", "illegal_argument_exception").listStrings(CONFIRMED_FIELDS_KEY);
+        body.remove(CONFIRMED_FIELDS_KEY);
+        return confirmedFields;
+    }
+
+    /** Throws status 400 if the {@code layout} of a new index exposes a hidden field, and {@code confirmedFields} lacks {@code _source}. */
+    public static void checkNewIndex(Layout layout, List<String> confirmedFields) {
+        List<String> exposedFields = HiddenFields.listNewExposures(null, layout);
+        if (!exposedFields.isEmpty() && !confirmedFields.contains(StoredDocuments.SOURCE_FIELD)) {
+            throw ApiException.illegalArgument("[copy_to], [fields] or [dynamic_templates] make the hidden fields "
+                    + exposedFields
+                    + " searchable; map each with [index] and [doc_values] false and without copies, or as an"
+                    + " object with [enabled] false, or confirm it with \"" + CONFIRMED_FIELDS_KEY
+                    + "\": [\"_source\"]");
+        }
+    }
+
     /** Throws status 400 if {@code next} drops or retypes a field of {@code previous} that is not confirmed. */
     public void checkFieldChanges(Layout previous, Layout next) {
-        Map<String, String> changes = MappingChanges.findBreakingChanges(Schema.of(previous), Schema.of(next));
+        Map<String, String> changes = MappingChanges.findBreakingChanges(previous, next);
         String unconfirmed = changes.entrySet().stream()
                 .filter(change -> !confirmedFields.contains(change.getKey()))
                 .map(change -> "[" + change.getKey() + "] " + change.getValue())

@@ -138,8 +138,7 @@ public final class MoreLikeThisParser {
             case KeywordMapping keyword -> keyword.findNormalizer();
             case null, default -> null;
         };
-        return Objects.requireNonNullElseGet(
-                analyzer, () -> schema.getAnalyzers().getAnalyzer("keyword"));
+        return Objects.requireNonNullElse(analyzer, schema.getAnalyzers().getKeywordAnalyzer());
     }
 
     private boolean isEligible(Term term) {

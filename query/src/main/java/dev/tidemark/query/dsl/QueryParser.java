@@ -376,8 +376,11 @@ public final class QueryParser {
             return MatchAllDocsQuery.INSTANCE;
         }
         NestedMapping scope = schema.findScope();
-        if (scope != null && scope.getPath().equals(name)) {
-            return new ConstantScoreQuery(new TermQuery(NestedMapping.createExistsTerm(name)));
+        if (scope != null && (scope.getPath() + ".").startsWith(name + ".")) {
+            // The term is exact only if every value that OpenSearch would find marks its object.
+            scope.checkIncludedObjects();
+            scope.getFields().forEach(FieldQueries::createExistsQuery);
+            return new ConstantScoreQuery(new TermQuery(NestedMapping.createExistsTerm(scope.getPath())));
         }
         if (!name.contains("*") && !(schema.findMapping(name) instanceof ObjectMapping)) {
             FieldMapping field = schema.resolveField(name);

@@ -1,0 +1,40 @@
+package dev.tidemark.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.access.ApiKeys;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyReloadTest {
+    @Test
+    void keepsTheKeysWhileACopyHasTruncatedTheirFile(@TempDir Path directory) throws IOException {
+        Path keyFile =
+                Files.writeString(directory.resolve("api-keys.txt"), ApiKeys.formatLine("shop", Access.READ, "key"));
+        AccessControl accessControl = new AccessControl(keyFile);
+        HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+        request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer key");
+
+        Files.writeString(keyFile, "");
+        accessControl.reloadKeys();
+        assertThat(accessControl.authenticateRequest(request)).isEqualTo(Access.READ);
+
+        Files.writeString(keyFile, "# no keys\n");
+        accessControl.reloadKeys();
+        assertThatThrownBy(() -> accessControl.authenticateRequest(request))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        error -> assertThat(error.getStatus()).isEqualTo(401));
+    }
+}
