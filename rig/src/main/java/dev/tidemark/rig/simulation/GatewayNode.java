@@ -4,6 +4,7 @@ import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
@@ -38,6 +39,7 @@ final class GatewayNode {
 
     private final String region;
     private final Checkers checkers;
+    private final EventLoop loop;
     private final HomeClient home;
     private final WriteSender writeSender;
     private final WriteClassifier classifier;
@@ -49,6 +51,7 @@ final class GatewayNode {
     GatewayNode(RoleContext context, Checkers checkers) {
         this.region = context.node().region();
         this.checkers = checkers;
+        loop = context.loop();
         home = new RoutingHomeClient(context);
         writeSender = new WriteSender(context, home);
         classifier = new WriteClassifier(context.loop()::getNanoTime);
@@ -64,7 +67,11 @@ final class GatewayNode {
         WriteClassifier.Ticket ticket = classifier.classifyRequest(operations);
         lowPriorityCount += ticket.getPriority() == WritePriority.LOW ? operations.size() : 0;
         return writeSender.sendRequest(
-                new WriteRequest(operations).withPriority(ticket.getPriority()), WRITE_TIMEOUT, List.of(ticket));
+                new WriteRequest(operations).withPriority(ticket.getPriority()),
+                WRITE_TIMEOUT,
+                loop.getNanoTime(),
+                List.of(ticket),
+                () -> {});
     }
 
     long getLowPriorityCount() {
