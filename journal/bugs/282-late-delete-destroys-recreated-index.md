@@ -19,4 +19,7 @@ excuse the late delete. The connection therefore remembers the position of each 
 
 **Cost:** Home's disk holds a deleted index for a day. Each HTTP I/O thread wakes ten times a second. The `timeout` of a pipelined change includes its wait behind earlier requests.
 
-**Limits:** Behind a proxy the delete still takes effect, and the index is unavailable until an operator restores it. At cluster version 0.3 it is still lost.
+**Aliases.** An independent model tester of writes then showed that the restore omitted the aliases, so the shop still got 404. From cluster version 0.5, a deleted index keeps them, and a restore returns those whose names are free, with their
+`is_write_index`. A leader of 0.4.0 would restore taken names too, hence the version. The test is `DeletedIndexTest.restoresTheAliasesWhoseNamesAreFree`. A uuid as a precondition was not built: the clients that send the late delete would not pass it.
+
+**Limits:** Behind a proxy the delete still takes effect, and the index is unavailable until an operator restores it. Its change feed must start again. At cluster version 0.3 it is still lost.

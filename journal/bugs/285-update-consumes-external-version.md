@@ -12,4 +12,12 @@
 **Tests.** `FeedReplayTest`, `WriteRulesTest`, `StoreModelTest` (leaders and checkpoints), `LuceneWriterTest`, `BackupIT` (backup, `export` and `load`).
 
 **Cost.** Usually one byte per record of an id that has had both versioned and unversioned writes. The `_version` of such an id can exceed its external version.
-A document that an earlier release has updated keeps the consumed versions.
+
+## Documents of 0.3.0: open
+
+An independent model tester of writes showed the same 409 after an upgrade: 0.3.0 stored "version 10 and one update" as version 11.
+
+**Fix, in part.** A delete now passes at a version equal to `_version`, if the document was last written before cluster version 0.5. `WriteRulesTest.trustsNoExternalVersionFromBeforeTheUpgrade` shows it.
+
+**What remains, and why.** After two or more updates under 0.3.0, the stored state equals that of a document at a higher database version, whose outdated delete must be refused. The data to tell them apart was never stored. The same 409
+meets the next index operation, and a document that was updated again after the upgrade. An unversioned delete works. To repair an index, load the database into a new one.

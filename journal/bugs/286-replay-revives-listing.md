@@ -1,23 +1,18 @@
-# 286. A replayed feed revived a deleted listing
+# 286. A replayed feed revived a deleted listing, or reopened a sold one
 
-**Found by** an independent model tester.
+**Found by** an independent model tester, and its remainder by an independent model tester of writes.
 
-**How it showed.** With `allow_recreate: always`, a bulk of an upsert and a delete with external version 101 was sent twice. The id ended live.
+**How it showed.** With `allow_recreate: always`, a bulk of an upsert and a delete with external version 101 was sent twice, and the id ended live. A replayed partial update also outlived the versioned index operation after it, which got 409.
 
-**Cause.** The repeated upsert recreated the id at `_version` 102, and the repeated delete got 409. A create did the same under `allow_recreate: true`.
+**Cause.** An unversioned write counts as new, and `_update` refused the external version that would mark it as a replay.
 
-**Fix.** The last external version of [285](285-update-consumes-external-version.md) stays 101, and records that a delete carried it. A delete with that version passes again
-once an unversioned write has recreated the id.
+**Fix.** `_update` takes `version_type=external`. Home checks it before the merge, and stores it even if the source stays. After a versioned delete, an unversioned write cannot recreate the id.
+[The table](../external-versions.md#the-rules-as-one-table) has all rules.
 
-**Considered in vain.** The second number alone is not enough: under `external`, 101 is not higher than 101. Refusing unversioned writes after a versioned delete
-would break relisting by an upsert, which is the purpose of `always`.
+**What failed.** 0.4.0 let the repeated delete pass, which caused [968](968-retried-delete-removes-relisting.md). It had rejected today's refusal, because that breaks relisting by an unversioned upsert. A refusal is the lesser harm.
 
-**Tests.** `FeedReplayTest`: the example, and two properties over random feeds with rewinds.
+**Tests.** `FeedReplayTest`: three properties over random feeds with retries and rewinds, none with an excluded case. `WriteRulesTest.matchesReferenceModel`.
 
-**Cost.** A duplicate of that delete which arrives out of order, after an unversioned relisting, now deletes the listing. Home receives the same requests in both
-cases; see [the design](../external-versions.md).
+**Cost.** A versioned update is never a `noop`, so it always adds a record.
 
-**Second reading,** by an independent model. The limit is unavoidable for these requests. In each row of the design's table, home receives the same bytes in the same order, and the two histories need different
-results. Remembering the content of earlier writes would not help, since a real relisting or counter update can repeat it. Only the client can tell them apart.
-
-But the remedy, an external version on every operation, is not open to a feed of partial updates: `_update` refuses one with 400. Accepting it there, under the rule of an index operation, would close that gap.
+**Limit.** A feed that still omits the version of an update gets the old result; see [880](880-replay-keeps-outdated-content.md).

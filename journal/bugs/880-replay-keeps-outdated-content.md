@@ -1,0 +1,14 @@
+# 880. A replayed feed of partial updates turned `sold` back into `open`
+
+**Found by** an independent model tester of writes. **Open for feeds without versions.**
+
+**How it showed.** The feed `{state: open}`, `{state: sold, location: {lat: 3}}`, `{location: null}` was replayed. It got 200, 400 and 200, and the listing was open.
+
+**Cause.** The first update counts as new. Whether the second is valid depends on the stored source, and it fails as a whole. A script that assigns inside a cleared object, and `limits.max_document_bytes`, have the same effect.
+
+**Fix.** With [an external version on each update](286-replay-revives-listing.md), the replay gets 409 three times and changes nothing. The manual now advises that.
+
+**What remains, and why.** Without versions, the replayed `{state: open}` has the bytes of a new write, so home must save it. The second update could then only be saved in part, or with an invalid point. Refusing it the first time was considered: that would
+withdraw partial points and nested assignments from every client, and no rule can foresee that a later update will leave too few bytes. The client does get the 400, and can send the whole document.
+
+**Tests.** `FeedReplayTest.refusesAReplayOfUpdatesThatDependOnTheStoredSource`. The script `writes_unversioned_replay_keeps_outdated_content` shows the remainder, and is expected to fail.
