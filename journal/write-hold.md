@@ -17,3 +17,23 @@ That check alone missed a `_delete_by_query` without matches, which sends no wri
 | Health `yellow` | A procedure that waits for green between the re-seed and the load would never load. It is a warning, a gauge and an alert instead. |
 | Only from cluster version 0.4 on | A backup of an earlier release would get no hold. Relays and gateways of 0.3.0 ignore the component; only log nodes must be upgraded. |
 | Also hold after a possible rollback | Home cannot tell one from a reboot of all log nodes, which must recover unattended. |
+
+## The end of the hold
+
+**Problem.** The tools decided when the hold could end, from one flag per region of the restored topology. Four bugs were four ways in which that flag was wrong or missing: [465](bugs/465-outdated-export-begins-reseed.md), [893](bugs/893-recover-trusts-first-report.md), [894](bugs/894-recover-ignores-added-region.md) and [971](bugs/971-recover-trusts-replaced-relays.md).
+
+**Design.** Home decides, in the record that ends the hold (`RegionEvidence`, `models/write_hold.pml`). Each report has the positions that its relay holds, with their epochs. Each request has the export's epochs, end and voting relays.
+
+| a region is | if | the hold |
+| --- | --- | --- |
+| Refuted | Any of its relays holds a position that neither home nor the export has. | Stays |
+| Confirmed | Otherwise, a voting relay has entered home's epoch, or a majority has reported a history that the export covers. | May end |
+| Unknown | Otherwise, and in the first seconds of a term | Stays, unless it is the backup's home and home has moved |
+
+Only `--allow-missing-writes` and `resume-writes --skip-exports` override that. Reports are not stored: under a new leader every region is unknown again, which is safe.
+
+| option | why not |
+| --- | --- |
+| Add `follows_home` to `GET /_replication` | The tool's check and the release would still be two steps, and `load` would need its own copy. |
+| Await every relay | One dead relay would need an override in every recovery. A write that only it holds was never served. |
+| Await only the backup's regions and relays | It misses added ones, and waits for removed ones. |

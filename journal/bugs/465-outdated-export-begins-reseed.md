@@ -1,24 +1,15 @@
 # 465. An outdated export ended the write hold, and the re-seed discarded later writes
 
-**Found by** an independent model tester, on real processes, in the fix of [350](350-reseed-before-load-revives-deleted-document.md).
+**Found by** an independent model tester, on real processes, in the fix of [350](350-reseed-before-load-revives-deleted-document.md). Another showed what the first fix had left.
 
-**How it showed.**
+**How it showed.** An export was taken, home saved further writes, and was then restored. Or the region with the last writes was down during the export and the load. `load` exited with 0 and began the re-seed, which discarded the only copies.
 
-1. Back up, and write. Stop home, export the index, and start home again with its disks.
-2. Save a write and a delete. Restore the backup.
-3. Run `reseed`, and load the file of step 1. A new `export` to that name fails, because the file exists.
+**Cause.** Only the start of an export was checked. The first fix compared its end with the regions' watermarks, in `load`. That missed a region without a report, and records beyond every watermark.
 
-`load` exited with 0 and began the re-seed. The only copies of the write were discarded, and the deleted listing returned. With a new export, nothing was lost.
-By reading, an export from a region that is behind an unreachable one does the same.
+**Fix.** [The hold ends only on evidence](../write-hold.md#the-end-of-the-hold). Home compares the end of each relay's log with the export, and awaits every region. An index whose export ends before a later report is pending again. `--allow-missing-writes` accepts the loss.
 
-**Cause.** Only the start of an export was checked. Nothing compared its end with the watermarks that the regions report.
+**Test.** `RegionEvidenceTest.refusesAnOutdatedExportUnlessTheOperatorAcceptsTheLoss` and `awaitsALoadedIndexAgainAfterAReportBeyondItsExport`; `ExportTargetTest.refusesAnExportThatEndsBeforeTheWatermarkOfALostHistory`; `models/write_hold.pml`.
 
-**Fix.** Before its first change, `load` fails if a region with another history has a watermark beyond the export. `--allow-missing-writes` accepts that loss.
+**Cost.** The last `load` fails after 30 s while a region other than the former home is unreachable. `WriteHold` has a new component.
 
-**Rejected.** A check when home records the load: the outdated rows are then saved, and win over those of the right export.
-
-**Test.** `ExportTargetTest.refusesAnExportThatEndsBeforeTheWatermarkOfALostHistory`.
-
-**Cost.** One more request for each load of an export.
-
-**What remains.** The check misses a region that has not reported to the current leader, and records beyond every watermark.
+**A wrong decision.** The first fix rejected a check at home, because the outdated rows would then win over those of the right export. That was a bug of its own, [895](895-newer-export-loses-during-hold.md).

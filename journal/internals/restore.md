@@ -12,6 +12,8 @@ Only the rows of an export pass. Reads, backups and changes of indexes, aliases 
 | `resume-writes --skip-exports` | At once. A later load rejects the rows of documents that were written meanwhile, except for deletes in an index without `allow_recreate`. |
 | `restore --skip-exports` | It never begins. Pass the option on every log node or on none; nodes that differ form no group. |
 
+A load ends it only if [every region is confirmed](../write-hold.md#the-end-of-the-hold).
+
 Passing and ending the hold need the role `admin`. It has no timeout, and outlasts restarts and changes of leader. After the restore of a backup that was taken during a hold, no export counts as loaded.
 
 | where | what it shows |
@@ -21,7 +23,7 @@ Passing and ending the hold need the role `admin`. It has no timeout, and outlas
 | The leader | A warning in the log, and `tidemark_home_write_hold` |
 
 Upgrade all log nodes before a restore: a leader of release 0.3.0 drops the hold. A gateway of that release passes on the refusals and the rows, but cannot end the
-hold, and neither can a file that its `export` wrote. Run `resume-writes` through an upgraded gateway after the last load.
+hold, and neither can a file that its `export` wrote. Run `resume-writes` through an upgraded gateway after the last load. Release 0.4.0 sends no coverage, so its `load` and its gateways end no hold for which a region has lost writes.
 
 Home also begins a hold when a region reports writes that home has lost with [a lost majority](../../docs/recovery.md#overrides), or with emptied or rolled-back disks. After a
 reboot of most log nodes, the first writes therefore wait up to 5 s for the regions' reports. Home does not wait longer for a region that is cut off, and begins no hold once it has accepted a write. If only
@@ -148,7 +150,8 @@ is no member after the re-seed, and its gateway may answer 503: add it again wit
 | `DELETE /{index}?if_max_seq_no=N`, `POST /_aliases?if_max_seq_no=N` | For `load`: 409 if an index that is deleted, or loses an alias, may have a write above N that is no row of an export |
 | `"_external_version": "10:earlier_put"` in a bulk action | For `load`, with `external_gte`: the row's [last external version](../../docs/writes.md#external-versions). `version` is then its `_version`. |
 | `"allow_recreate": true` in a bulk action | For `load`: the item may start a deleted id again, whatever the index's setting. With `if_max_seq_no`, it passes the write hold. It needs the role `admin`. |
-| `POST /_write_hold/_loaded` | For `load`: `{"index", "region_indices", "shared_seq_no"}` records a complete load. 409 if the export's history does not include the backup. |
+| `POST /_write_hold/_loaded` | For `load`: `{"index", "region_indices", "shared_seq_no", "coverage"}` records a complete load. 409 if the export's history does not include the backup, if a region is [refuted](../write-hold.md#the-end-of-the-hold), or if the load is the last and a region is unknown. |
+| `POST /_write_hold/_check`, `POST /_write_hold/_complete` | For `recover`, with an `ExportCoverage`: the refuted and unknown regions; the end of the hold if there are none |
 | `POST /_write_hold/_release` | Ends the write hold: `{"released": true}`, or `false` if there was none. This call and the previous one add `reseed_seq_no` if they begin a deferred re-seed. |
 | `POST /_bootstrap` | Starts a history on empty log nodes. 409 if one holds a history, 503 if one does not answer. `first_history=true` asserts that no node of the cluster has ever held one; positions then need not continue at the wall clock. |
 | `POST /_reseed` | 202 `{"seq_no": N}`. A region has switched once its watermark is at least N. During a write hold, 202 `{"deferred": true}`, unless it has `?before_load=true`. |

@@ -8,6 +8,7 @@ import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.export.IndexExport;
 import dev.tidemark.tools.export.LogNodeExport;
+import dev.tidemark.tools.export.SurvivingHistory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -70,6 +71,11 @@ final class ExportCommand implements Callable<Integer> {
             description = "Exports although the relays' logs no longer reach back to the backup.")
     boolean allowsMissingDeletes;
 
+    @Option(
+            names = "--allow-missing-writes",
+            description = "With --data-dir, exports the writes before a torn or corrupt entry of the log.")
+    boolean allowsMissingWrites;
+
     @Override
     public Integer call() throws IOException {
         if (Files.exists(outputFile)) {
@@ -83,7 +89,8 @@ final class ExportCommand implements Callable<Integer> {
                 exportLogNode(target, source.dataDirectory, messages);
             } else {
                 Backup backup = Backup.openBackup(Objects.requireNonNull(source.backupDirectory));
-                IndexExport export = new IndexExport(target, backup, indexName, messages::println);
+                IndexExport export = new IndexExport(
+                        SurvivingHistory.fetchHistory(target, messages::println), backup, indexName, messages::println);
                 writeFile(outputFile, output -> export.writeRows(output, allowsMissingDeletes), messages);
             }
         }
@@ -96,10 +103,20 @@ final class ExportCommand implements Callable<Integer> {
             throw new IllegalArgumentException(dataDirectory + " is not the data directory of a log node");
         }
         try (var _ = DataDirectory.lockDirectory(dataDirectory);
-                LogNodeContents contents = LogNodeContents.openDirectory(logDirectory)) {
-            LogNodeExport export = new LogNodeExport(target, contents, indexName);
+                LogNodeContents contents =
+                        LogNodeContents.openDirectory(logDirectory, defect -> reportDefect(defect, messages))) {
+            LogNodeExport export = new LogNodeExport(target, contents, contents.getTerm(), indexName);
             writeFile(outputFile, export::writeRows, messages);
         }
+    }
+
+    private void reportDefect(String defect, PrintWriter messages) throws IOException {
+        String description = defect + ", so the file lacks any later write";
+        if (!allowsMissingWrites) {
+            throw new IOException(
+                    description + "; export from another log node, or accept that with --allow-missing-writes");
+        }
+        messages.println(description);
     }
 
     /** Creates {@code file} atomically. {@code rowWriter} returns a summary of its rows. */
@@ -108,6 +125,9 @@ final class ExportCommand implements Callable<Integer> {
         String summary;
         try (Writer output = Files.newBufferedWriter(partialFile)) {
             summary = rowWriter.apply(output);
+        } catch (IOException | RuntimeException e) {
+            Files.deleteIfExists(partialFile);
+            throw e;
         }
         IOUtils.fsync(partialFile, false);
         Files.move(partialFile, file);

@@ -76,7 +76,9 @@ final class LoadCommand implements Callable<Integer> {
             description = "Low leaves other writes and searches their capacity (default: low).")
     WritePriority priority = WritePriority.LOW;
 
-    @Option(names = "--allow-missing-writes", description = "Loads an export although a region holds later writes.")
+    @Option(
+            names = "--allow-missing-writes",
+            description = "Loads an export although a region holds later writes, or does not answer.")
     boolean allowsMissingWrites;
 
     @Option(names = "--dry-run", description = "Prints the documents as NDJSON, and writes nothing.")
@@ -87,6 +89,9 @@ final class LoadCommand implements Callable<Integer> {
 
     @Parameters(paramLabel = "FILE")
     Path path;
+
+    /** False if the caller ends the write hold, after further checks. */
+    private boolean reportsLoad = true;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -107,7 +112,7 @@ final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    /** Runs this command with its default options, as a step of the command {@code caller}, and returns the exit code. */
+    /** Runs this command as a step of the command {@code caller}, which compares the export with the regions and ends the write hold. Returns the exit code. */
     static int loadExport(CommandSpec caller, UrlOption gateway, String indexName, Path file)
             throws IOException, InterruptedException {
         LoadCommand command = new LoadCommand();
@@ -116,6 +121,8 @@ final class LoadCommand implements Callable<Integer> {
         command.indexName = indexName;
         command.inputOptions = new InputOptions();
         command.path = file;
+        command.allowsMissingWrites = true;
+        command.reportsLoad = false;
         return command.call();
     }
 
@@ -255,7 +262,7 @@ final class LoadCommand implements Callable<Integer> {
         } else {
             export.refreshIndex();
             export.finishIndex();
-            if (upload.getTotals().rejectedCount() == 0) {
+            if (reportsLoad && upload.getTotals().rejectedCount() == 0) {
                 ReseedCommand.awaitDeferredReseed(
                         target, export.reportCompleteLoad(), spec.commandLine().getOut());
             }

@@ -1,20 +1,27 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.home.backup.Backup;
+import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.protocol.home.CheckWriteHoldRequest;
+import dev.tidemark.protocol.home.ExportCoverage;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.export.IndexExport;
+import dev.tidemark.tools.export.SurvivingHistory;
+import dev.tidemark.tools.export.WriteHoldClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -30,9 +37,6 @@ import tools.jackson.databind.JsonNode;
 final class RecoverCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
-
-    /** Far above the time in which a reachable region finds a new home and compares its history. */
-    private static final Duration REGION_TIMEOUT = Duration.ofSeconds(30);
 
     @Spec
     CommandSpec spec;
@@ -69,36 +73,53 @@ final class RecoverCommand implements Callable<Integer> {
         Backup backup = Backup.openBackup(backupDirectory);
         try (RestClient client = gateway.createClient()) {
             RestTarget target = gateway.openTarget(client);
-            if (!awaitLeader(target).hasNonNull("write_hold")) {
-                throw new IllegalStateException(
-                        "home holds no writes, so it is recovered or was never restored. If 'status' shows"
-                                + " a region in the state mismatch, run 'export', 'load' and 'reseed'");
-            }
+            requireWriteHold(target);
             String formerHome = backup.readCatalog().topology().homeRegion();
-            List<String> regions = listRegions(awaitRegions(target, formerHome), RecoverCommand::hasMismatch);
-            if (regions.isEmpty()) {
+            SurvivingHistory survivor = awaitRegions(target, formerHome);
+            ExportCoverage coverage;
+            if (survivor == null) {
                 getOutput().println("no reachable region holds a write that home lacks");
-                ResumeWritesCommand.releaseHold(target, getOutput());
-                return ExitCode.OK;
+                coverage = ExportCoverage.createEmpty(formerHome, allowsMissingWrites);
+            } else {
+                recoverIndexes(survivor, backup);
+                coverage = survivor.createCoverage(formerHome, allowsMissingWrites);
             }
-            getOutput().println("the regions " + regions + " hold records that home lacks");
-            return recoverIndexes(target, backup);
+            ResumeWritesCommand.reportRelease(target, new WriteHoldClient(target).completeHold(coverage), getOutput());
+            return ExitCode.OK;
         }
     }
 
-    /** Changes nothing before every export is on disk. The last load ends the write hold, which begins the re-seed. */
-    private int recoverIndexes(RestTarget target, Backup backup) throws IOException, InterruptedException {
-        List<String> indexNames = IndexExport.listIndexNames(target);
+    private static void requireWriteHold(RestTarget target) throws IOException, InterruptedException {
+        JsonNode replication = awaitLeader(target);
+        // A gateway of release 0.3.0 shows no hold.
+        RestResponse check = target.executeWithRetries(
+                RestRequest.create("POST", "/_write_hold/_check", ExportCoverage.NONE), LEADER_TIMEOUT);
+        if (check.status() == 400) {
+            throw new IllegalStateException("the gateway runs a release before 0.5.0, which cannot recover; upgrade"
+                    + " that one node, and run 'recover' again");
+        }
+        if (!replication.hasNonNull("write_hold")) {
+            throw new IllegalStateException(
+                    "home holds no writes, so it is recovered or was never restored. If 'status' shows"
+                            + " a region in the state mismatch, run 'export', 'load' and 'reseed'");
+        }
+    }
+
+    /** Changes nothing before every export is on disk. The end of the write hold begins the re-seed. */
+    private void recoverIndexes(SurvivingHistory survivor, Backup backup) throws IOException, InterruptedException {
+        RestTarget target = survivor.gateway();
+        List<String> indexNames =
+                survivor.listIndexes().stream().map(ServedIndex::name).toList();
         Path directory = Files.createDirectories(
                 outputDirectory.resolve("exports-" + Instant.now().toEpochMilli()));
         for (String name : indexNames) {
-            IndexExport export = new IndexExport(target, backup, name, getOutput()::println);
+            IndexExport export = new IndexExport(survivor, backup, name, getOutput()::println);
             ExportCommand.writeFile(
                     resolveFile(directory, indexNames, name),
                     file -> export.writeRows(file, allowsMissingDeletes),
                     getOutput());
         }
-        List<String> deletedIndexNames = IndexExport.listDeletedIndexNames(target, indexNames);
+        List<String> deletedIndexNames = IndexExport.listDeletedIndexNames(survivor, indexNames);
         target.execute(RestRequest.create("POST", "/_reseed")).requireJson();
         for (String name : deletedIndexNames) {
             target.execute(RestRequest.create("DELETE", "/" + RestRequest.encodeSegment(name)))
@@ -106,15 +127,16 @@ final class RecoverCommand implements Callable<Integer> {
             getOutput().println("deleted index [" + name + "], whose deletion home had lost");
         }
         for (String name : indexNames) {
-            int exitCode = LoadCommand.loadExport(spec, gateway, name, resolveFile(directory, indexNames, name));
-            if (exitCode != ExitCode.OK) {
-                return exitCode;
-            }
+            loadExport(name, resolveFile(directory, indexNames, name));
         }
-        if (indexNames.isEmpty()) {
-            ResumeWritesCommand.releaseHold(target, getOutput());
+    }
+
+    private void loadExport(String indexName, Path file) throws IOException, InterruptedException {
+        if (LoadCommand.loadExport(spec, gateway, indexName, file) != ExitCode.OK) {
+            throw new IOException(
+                    "home still holds writes, because rows of " + file + " were rejected; remove the cause"
+                            + " and run 'recover' again, or 'load' the other files and run 'resume-writes --skip-exports'");
         }
-        return ExitCode.OK;
     }
 
     /** The name of an index can exceed the length of a file name. */
@@ -122,30 +144,54 @@ final class RecoverCommand implements Callable<Integer> {
         return directory.resolve("index-" + indexNames.indexOf(name) + ".ndjson");
     }
 
-    /** Returns the replication status once each region has compared its history with home's. Only {@code formerHome} is expected to be lost. */
-    private JsonNode awaitRegions(RestTarget target, String formerHome) throws IOException, InterruptedException {
+    /**
+     * Waits until each region has shown which records it holds, and returns the history that has them all, or null if home does. Only {@code
+     * formerHome} is expected to be lost.
+     */
+    private @Nullable SurvivingHistory awaitRegions(RestTarget target, String formerHome)
+            throws IOException, InterruptedException {
+        WriteHoldClient hold = new WriteHoldClient(target);
         for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL_INTERVAL)) {
-            JsonNode replication = awaitLeader(target);
-            boolean timedOut = System.nanoTime() - startNanos > REGION_TIMEOUT.toNanos();
-            List<String> unknownRegions =
-                    listRegions(replication, region -> !hasMismatch(region) && !region.hasNonNull("lag_ms"));
-            boolean lacksOnlyFormerHome = unknownRegions.equals(List.of(formerHome))
-                    && !unknownRegions.contains(replication.required("home").asString());
-            // An export also reads the relays of a former home that has not reported yet.
-            boolean exports =
-                    !listRegions(replication, RecoverCommand::hasMismatch).isEmpty();
-            if (unknownRegions.isEmpty()) {
-                return replication;
+            boolean timedOut = System.nanoTime() - startNanos > WriteHoldClient.REGION_TIMEOUT.toNanos();
+            // Unless another region has lost writes, the former home is the only one that could.
+            CheckWriteHoldRequest.Result regions =
+                    hold.checkRegions(ExportCoverage.createEmpty(timedOut ? formerHome : null, false));
+            Set<String> lostRegions = regions.lostSeqNosByRegion().keySet();
+            List<String> messages = new ArrayList<>();
+            SurvivingHistory survivor = null;
+            if (lostRegions.contains(regions.gatewayRegion())) {
+                messages.add("the regions " + lostRegions + " hold records that home lacks");
+                survivor = SurvivingHistory.fetchHistory(target, messages::add);
+                regions = hold.checkRegions(survivor.createCoverage(formerHome, false));
             }
-            if (lacksOnlyFormerHome ? exports || timedOut : allowsMissingWrites && timedOut) {
-                getOutput().println("continuing without a report of the regions " + unknownRegions);
-                return replication;
+            boolean isConfirmed = regions.unknownRegions().isEmpty()
+                    && regions.lostSeqNosByRegion().isEmpty();
+            boolean awaitsReports = !regions.unknownRegions().isEmpty() || survivor != null;
+            if (isConfirmed || timedOut || !awaitsReports) {
+                messages.forEach(getOutput()::println);
+                checkAcceptedLoss(regions, survivor != null);
+                return survivor;
             }
-            if (timedOut) {
-                throw new IllegalStateException(
-                        "the regions " + unknownRegions + " do not answer, and may hold the last writes;"
-                                + " reconnect them, or accept that loss with --allow-missing-writes");
+        }
+    }
+
+    private void checkAcceptedLoss(CheckWriteHoldRequest.Result regions, boolean exports) {
+        if (!regions.lostSeqNosByRegion().isEmpty()) {
+            String problem = "the regions " + regions.lostSeqNosByRegion().keySet()
+                    + " hold records that neither home nor the gateway's region has";
+            if (!exports || !allowsMissingWrites) {
+                throw new IllegalStateException(problem + "; run 'recover' with the --url of a gateway there"
+                        + (exports ? ", or accept their loss with --allow-missing-writes" : ""));
             }
+            getOutput().println("continuing although " + problem);
+        }
+        if (!regions.unknownRegions().isEmpty()) {
+            if (!allowsMissingWrites) {
+                throw new IllegalStateException("the regions " + regions.unknownRegions()
+                        + " do not answer, and may hold the last writes;"
+                        + " reconnect them, or accept that loss with --allow-missing-writes");
+            }
+            getOutput().println("continuing without a report of the regions " + regions.unknownRegions());
         }
     }
 
@@ -165,19 +211,6 @@ final class RecoverCommand implements Callable<Integer> {
     private static JsonNode fetchJson(RestTarget target, String path) throws IOException {
         return target.executeWithRetries(RestRequest.create("GET", path), LEADER_TIMEOUT)
                 .requireJson();
-    }
-
-    private static List<String> listRegions(JsonNode replication, Predicate<JsonNode> condition) {
-        return replication
-                .required("regions")
-                .propertyStream()
-                .filter(region -> condition.test(region.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    private static boolean hasMismatch(JsonNode region) {
-        return region.required("history_mismatch").asBoolean();
     }
 
     private PrintWriter getOutput() {

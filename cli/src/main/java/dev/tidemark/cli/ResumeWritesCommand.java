@@ -38,14 +38,18 @@ final class ResumeWritesCommand implements Callable<Integer> {
             throw new IllegalArgumentException("expected --skip-exports without the value [false]");
         }
         try (RestClient client = gateway.createClient()) {
-            releaseHold(gateway.openTarget(client), spec.commandLine().getOut());
+            RestTarget target = gateway.openTarget(client);
+            JsonNode result = target.executeWithRetries(
+                            RestRequest.create("POST", "/_write_hold/_release"), RETRY_TIMEOUT)
+                    .requireJson();
+            reportRelease(target, result, spec.commandLine().getOut());
         }
         return ExitCode.OK;
     }
 
-    static void releaseHold(RestTarget target, PrintWriter output) throws IOException, InterruptedException {
-        JsonNode result = target.executeWithRetries(RestRequest.create("POST", "/_write_hold/_release"), RETRY_TIMEOUT)
-                .requireJson();
+    /** Prints home's {@code result} of a request that ends the hold, and waits for the re-seed that it has begun. */
+    static void reportRelease(RestTarget target, JsonNode result, PrintWriter output)
+            throws IOException, InterruptedException {
         output.println(result.required("released").asBoolean() ? "home accepts writes again" : "home holds no writes");
         ReseedCommand.awaitDeferredReseed(target, result.path("reseed_seq_no").asLong(0), output);
     }

@@ -201,7 +201,7 @@ class BackupIT {
         Path corruptFile = processes.getDirectory().resolve("corrupt.ndjson");
         Files.writeString(corruptFile, Files.readString(corruptFile.resolveSibling("successor.ndjson")) + "{\"_id\":");
         assertThat(runCommand(1, "load", "--url", getUrl(), "--index", "successor", corruptFile))
-                .contains("1 rejected");
+                .contains("the export is incomplete");
         assertThat(runCommand(0, "status", "--url", getUrl())).contains("pending: [\"successor\"]");
         checkWritesHeld();
 
@@ -296,7 +296,7 @@ class BackupIT {
         assertThat(send(REMOTE, "GET", "/obsolete/_count", "").status()).isEqualTo(404);
         Path file = lostNode.resolve("stock.ndjson");
         assertThat(runCommand(0, "export", "--url", getUrl(), "--index=stock", "--data-dir", lostNode, "--to", file))
-                .contains("exported 1 documents and 1 deletes");
+                .containsPattern("exported 1 documents and 1 deletes.* in term [1-9]");
         runCommand(0, "load", "--url", getUrl(), "--index=stock", file);
         checkLiveCluster("stock", recovered);
     }

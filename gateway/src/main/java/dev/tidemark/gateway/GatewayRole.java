@@ -84,7 +84,7 @@ public final class GatewayRole implements AutoCloseable {
         routes.addAll(new StatsRoutes(context, waiter, workers).listRoutes());
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new BackupRoutes(context, homeCalls).listRoutes());
-        routes.addAll(new WriteHoldRoutes(homeCalls).listRoutes());
+        routes.addAll(new WriteHoldRoutes(homeCalls, context.node().region()).listRoutes());
         routes.addAll(new HistoryRoutes(context, homeCalls, waiter).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());
         routes.addAll(new SettingsRoutes(homeCalls, RUNTIME_SETTINGS).listRoutes());

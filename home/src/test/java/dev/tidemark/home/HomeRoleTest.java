@@ -78,6 +78,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -385,11 +386,24 @@ class HomeRoleTest {
         IOUtils.rm(store);
         Files.createDirectories(store.resolve("1"));
         assertThat(exportVersions("log-1")).hasSize(DOCUMENT_COUNT).containsOnly(2L);
+
+        try (Stream<Path> paths = Files.walk(directory.resolve("log-1").resolve(HomeRole.RAFT_DIRECTORY))) {
+            Path openSegment = paths.filter(
+                            path -> path.getFileName().toString().startsWith("log_inprogress_"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(openSegment);
+            bytes[SegmentedRaftLogFormat.getHeaderLength() + 4] ^= 1;
+            Files.write(openSegment, bytes);
+            assertThatThrownBy(() -> exportVersions("log-1")).hasMessageContaining("corrupt file " + openSegment);
+        }
     }
 
     private List<Long> exportVersions(String node) throws IOException {
         List<Long> versions = new ArrayList<>();
-        try (LogNodeContents contents = LogNodeContents.openDirectory(directory.resolve(node))) {
+        try (LogNodeContents contents = LogNodeContents.openDirectory(directory.resolve(node), defect -> {
+            throw new IOException(defect);
+        })) {
             contents.scanDocuments(indexId, records -> records.forEach(record -> versions.add(record.version())));
         }
         return versions;

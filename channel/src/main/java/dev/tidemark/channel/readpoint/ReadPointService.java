@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -415,7 +416,8 @@ public final class ReadPointService implements RelayObserver {
                                 replicas.getMeanSearchDelayMicros(),
                                 readiness.listDownNodes(replicas::isLive),
                                 replicas.collectDiskUsages(),
-                                context.membership().getStoredSeqNo()),
+                                context.membership().getStoredSeqNo(),
+                                listHeldPositions(status)),
                         false,
                         HOME_TIMEOUT);
             }
@@ -427,6 +429,17 @@ public final class ReadPointService implements RelayObserver {
                     false,
                     HOME_TIMEOUT);
         }
+    }
+
+    private List<History.Position> listHeldPositions(RegionStatus status) {
+        PointEpoch point = register.getPointEpoch();
+        return Stream.concat(
+                        Stream.of(
+                                history.findPosition(status.link().receivedSeqNo()),
+                                new History.Position(point.seqNo(), point.epochId())),
+                        servedHistories.listServedPositions().stream())
+                .distinct()
+                .toList();
     }
 
     /** Until the point has passed a re-seed, the region serves the history that it replaces. */

@@ -1,10 +1,12 @@
 package dev.tidemark.channel.readpoint;
 
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.transport.Acknowledgement;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sent to the leader by every voting relay, several times a second. It drives flow control and cutovers.
@@ -13,13 +15,15 @@ import java.util.Objects;
  * @param downNodes the unavailable nodes of {@code status}, except those that are only recovering
  * @param diskUsages by index node
  * @param storedTopologySeqNo the position of the catalog whose topology the relay has synced; 0 from release 0.3.0
+ * @param heldPositions the end of the relay's log, and the highest positions that it knows its region to have served; null from release 0.4.0
  */
 public record RegionReport(
         RegionStatus status,
         long searchDelayMicros,
         List<String> downNodes,
         Map<String, DiskUsage> diskUsages,
-        long storedTopologySeqNo)
+        long storedTopologySeqNo,
+        @Nullable List<History.Position> heldPositions)
         implements Request<Acknowledgement> {
     public RegionReport {
         // Reports of release 0.3.0 lack these components.
@@ -28,7 +32,7 @@ public record RegionReport(
     }
 
     public RegionReport(RegionStatus status, long searchDelayMicros) {
-        this(status, searchDelayMicros, List.of(), Map.of(), 0);
+        this(status, searchDelayMicros, List.of(), Map.of(), 0, null);
     }
 
     public RegionReport(RegionStatus status) {

@@ -64,6 +64,12 @@ final class ServedHistoryGuard {
         return !conflictingNodes.isEmpty();
     }
 
+    List<History.Position> listServedPositions() {
+        return positionsByNode.values().stream()
+                .map(served -> served.history().findPosition(served.seqNo()))
+                .toList();
+    }
+
     private void comparePosition(String node, ServedPosition position) {
         if (!position.conflictsWith(history, headSeqNo)) {
             conflictingNodes.remove(node);

@@ -222,7 +222,7 @@ final class SimulatedRegion {
             public <R> CompletableFuture<R> callLeader(
                     Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
                 CompletableFuture<R> response = new CompletableFuture<>();
-                if (request instanceof RegionReport(RegionStatus status, long _, var _, var _, var _)) {
+                if (request instanceof RegionReport(RegionStatus status, long _, var _, var _, var _, var _)) {
                     reportedStatuses.add(status);
                 }
                 if (connected

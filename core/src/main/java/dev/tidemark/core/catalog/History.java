@@ -171,6 +171,10 @@ public record History(
         return 0;
     }
 
+    public Position findPosition(long seqNo) {
+        return new Position(seqNo, findEpochId(seqNo));
+    }
+
     private List<Epoch> listEpochsThrough(long seqNo) {
         return epochs.stream().filter(epoch -> epoch.firstSeqNo() <= seqNo).toList();
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.core.ApiException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,24 +14,30 @@ import org.jspecify.annotations.Nullable;
  * @param backupSeqNo the position after which home has lost writes, or 0 if it was not restored from a backup
  * @param pendingIndexNames the indexes that a loaded export's region had, and whose own export is not loaded. Empty until the first load.
  * @param reseedDeferred whether the record that ends the hold also re-seeds the regions
+ * @param loadedSeqNo the position of the lost history through which every loaded index has its writes. Release 0.4.0 drops it, and those
+ *     indexes are then pending again.
  */
 public record WriteHold(
-        long backupSeqNo, List<String> loadedIndexNames, List<String> pendingIndexNames, boolean reseedDeferred) {
+        long backupSeqNo,
+        List<String> loadedIndexNames,
+        List<String> pendingIndexNames,
+        boolean reseedDeferred,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long loadedSeqNo) {
     public static final String DESCRIPTION =
             "home was restored or has lost a part of its log, and holds writes; run 'tidemark load' for the export of"
                     + " each index, or 'tidemark resume-writes' to continue without the exports";
 
     /** The hold of a home that has learned of its loss from a region. */
-    public static final WriteHold WITHOUT_BACKUP = new WriteHold(0, List.of(), List.of(), false);
+    public static final WriteHold WITHOUT_BACKUP = new WriteHold(0, List.of(), List.of(), false, 0);
 
     /** Returns the hold for a restore of {@code saved}. A backup from within a hold also lacks the writes that this earlier hold awaited. */
     public static WriteHold createForBackup(Catalog saved, long backupSeqNo) {
         WriteHold earlier = saved.writeHold();
-        return new WriteHold(earlier == null ? backupSeqNo : earlier.backupSeqNo(), List.of(), List.of(), false);
+        return new WriteHold(earlier == null ? backupSeqNo : earlier.backupSeqNo(), List.of(), List.of(), false, 0);
     }
 
     public WriteHold withReseedDeferred(boolean deferred) {
-        return new WriteHold(backupSeqNo, loadedIndexNames, pendingIndexNames, deferred);
+        return new WriteHold(backupSeqNo, loadedIndexNames, pendingIndexNames, deferred, loadedSeqNo);
     }
 
     /** Status 429: nothing was executed, and the request may be repeated. */
@@ -38,8 +45,19 @@ public record WriteHold(
         return new ApiException(429, "cluster_block_exception", DESCRIPTION);
     }
 
-    /** Returns the hold after a complete load of the export of {@code indexName}, or null if no index is pending then. */
-    public @Nullable WriteHold recordLoad(String indexName, List<String> regionIndexNames, long sharedSeqNo) {
+    /** Returns this hold with every loaded index pending again, unless their exports reach {@code lostSeqNo}. */
+    public WriteHold discardOutdatedLoads(long lostSeqNo) {
+        if (loadedSeqNo >= lostSeqNo) {
+            return this;
+        }
+        List<String> pending = Stream.concat(loadedIndexNames.stream(), pendingIndexNames.stream())
+                .toList();
+        return new WriteHold(backupSeqNo, List.of(), pending, reseedDeferred, 0);
+    }
+
+    /** Returns the hold after a complete load of the export of {@code indexName} through {@code exportSeqNo}, or null if no index is pending then. */
+    public @Nullable WriteHold recordLoad(
+            String indexName, List<String> regionIndexNames, long sharedSeqNo, long exportSeqNo) {
         if (sharedSeqNo < backupSeqNo) {
             throw new ApiException(
                     409,
@@ -57,6 +75,7 @@ public record WriteHold(
                 .distinct()
                 .sorted()
                 .toList();
-        return pending.isEmpty() ? null : new WriteHold(backupSeqNo, loaded, pending, reseedDeferred);
+        long seqNo = loadedIndexNames.isEmpty() ? exportSeqNo : Math.min(loadedSeqNo, exportSeqNo);
+        return pending.isEmpty() ? null : new WriteHold(backupSeqNo, loaded, pending, reseedDeferred, seqNo);
     }
 }

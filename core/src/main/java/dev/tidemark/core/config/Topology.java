@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -209,6 +210,10 @@ public record Topology(
     /** Returns the relays that hold the read point of {@code region}. Any further relay is a leaf relay. */
     public List<String> listVotingRelays(String region) {
         return getVotingSet(region).listRelays();
+    }
+
+    public Map<String, List<String>> collectVotingRelays() {
+        return listRegions().stream().collect(Collectors.toMap(region -> region, this::listVotingRelays));
     }
 
     /** Home needs one log node, and as many more as the other regions lack for a group. */

@@ -18,6 +18,7 @@ import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.PastIndexes;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
@@ -90,8 +91,8 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                         listRelays(),
                         listRemoteRelays(),
                         indexes,
-                        catalog.indexes().stream()
-                                .collect(Collectors.toMap(IndexMetadata::id, IndexMetadata::changes)))));
+                        catalog.indexes().stream().collect(Collectors.toMap(IndexMetadata::id, IndexMetadata::changes)),
+                        EncodedCatalog.encodeCatalog(catalog))));
     }
 
     private List<ServedIndex> describeActiveGenerations(Catalog catalog) {
@@ -109,8 +110,12 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
 
     private CompletableFuture<RestResponse> describePastIndexes(RestRequest request) {
         return callRelay(request, new CatalogLookup(request.getParameter("at", Long::parseLong, 0L)))
-                .thenApply(past -> new PastIndexes(
-                        past.epochs(), past.catalog() == null ? null : describeActiveGenerations(past.catalog())))
+                .thenApply(past -> past.catalog() == null
+                        ? new PastIndexes(past.epochs(), null, null)
+                        : new PastIndexes(
+                                past.epochs(),
+                                describeActiveGenerations(past.catalog()),
+                                EncodedCatalog.encodeCatalog(past.catalog())))
                 .thenApply(past -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(past)));
     }
 

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
@@ -31,20 +32,30 @@ import org.apache.lucene.util.IOUtils;
 public record LogNodeContents(Path workDirectory, AppliedState state) implements BackupContents, Closeable {
     private static final String CHECKPOINT_DIRECTORY = "checkpoint";
 
-    /** {@code directory} is that of {@link HomeRole#start}. */
-    public static LogNodeContents openDirectory(Path directory) throws IOException {
+    /**
+     * {@code directory} is that of {@link HomeRole#start}.
+     *
+     * @param defectHandler receives the defect at which the log ends, if any, and throws unless the entries before it suffice
+     */
+    public static LogNodeContents openDirectory(Path directory, IOConsumer<String> defectHandler) throws IOException {
         Path workDirectory = directory.resolve("export");
         Path checkpoint = workDirectory.resolve(CHECKPOINT_DIRECTORY);
         IOUtils.rm(workDirectory);
         copyDatabase(DocumentStore.findDatabaseDirectory(directory.resolve(HomeRole.STORE_DIRECTORY)), checkpoint);
         try (DocumentStore store =
                 StoreCheckpoint.openStore(workDirectory.resolve(HomeRole.STORE_DIRECTORY), checkpoint)) {
-            StoredEntryReader.readEntries(
+            Optional<String> defect = StoredEntryReader.readEntries(
                     directory.resolve(HomeRole.RAFT_DIRECTORY),
                     store.getState().position(),
                     (position, payload) -> applyEntry(store, position, payload));
+            if (defect.isPresent()) {
+                defectHandler.accept(defect.get());
+            }
             store.createCheckpoint(checkpoint);
             return new LogNodeContents(workDirectory, store.getState());
+        } catch (IOException | RuntimeException e) {
+            IOUtils.rm(workDirectory);
+            throw e;
         }
     }
 
@@ -76,6 +87,11 @@ public record LogNodeContents(Path workDirectory, AppliedState state) implements
                     position, batch.lastSeqNo(), Objects.requireNonNullElse(batch.tick(), previous.tick()), catalog);
             store.writeUpdates(List.of(new StoreUpdate(next, batch, entry.deltasBySeqNo(), null, null)));
         });
+    }
+
+    /** Returns the Raft term of the last record. Of two logs, the one with the higher term is the more recent, however long the other is. */
+    public long getTerm() {
+        return state.position().term();
     }
 
     @Override

@@ -9,13 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The transitions of the {@link WriteHold}. Each returns the catalog of {@code editor} itself if it changes nothing. */
 public record WriteHoldEditor(CatalogEditor editor) {
-    public Catalog recordLoad(RecordLoadedExportRequest request) {
+    /** {@code lostSeqNo} is the highest position that a region has reported and home lacks. The export has it, or the operator accepts its loss. */
+    public Catalog recordLoad(RecordLoadedExportRequest request, long lostSeqNo) {
         IndexNames.checkName(request.indexName());
         request.regionIndexNames().forEach(IndexNames::checkName);
         WriteHold hold = editor.catalog().writeHold();
         return hold == null
                 ? editor.catalog()
-                : replaceHold(hold.recordLoad(request.indexName(), request.regionIndexNames(), request.sharedSeqNo()));
+                : replaceHold(hold.discardOutdatedLoads(lostSeqNo)
+                        .recordLoad(
+                                request.indexName(),
+                                request.regionIndexNames(),
+                                request.sharedSeqNo(),
+                                Math.max(request.getCoverage().seqNo(), lostSeqNo)));
     }
 
     public Catalog setReseedDeferred(boolean deferred) {

@@ -31,7 +31,9 @@ import dev.tidemark.protocol.home.AllowCutoverRequest;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CatalogChangeRequest;
+import dev.tidemark.protocol.home.CheckWriteHoldRequest;
 import dev.tidemark.protocol.home.CommitPosition;
+import dev.tidemark.protocol.home.CompleteWriteHoldRequest;
 import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.DeferReseedRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
@@ -86,6 +88,7 @@ final class Leader {
     private final RegionMonitor regions;
     private final LostHistoryGuard lostHistoryGuard;
     private final LostWriteDetector lostWriteDetector;
+    private final RegionEvidence evidence;
     private final RebuildMonitor rebuilds;
     private final MembershipMonitor membership;
     private final DeletedIndexExpiry expiry;
@@ -108,6 +111,7 @@ final class Leader {
         deduplicator = new WriteDeduplicator(term, proposer, sequencer);
         lostHistoryGuard = new LostHistoryGuard(proposer, regions, term.mayHaveLostHistory() ? clockSeqNo : () -> 0);
         lostWriteDetector = new LostWriteDetector(term, proposer, regions, lostHistoryGuard);
+        evidence = new RegionEvidence(term.loop(), proposer, lostHistoryGuard, regions.getReportTimeout());
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
         membership = new MembershipMonitor(term, regions);
         expiry = new DeletedIndexExpiry(term.loop());
@@ -218,7 +222,9 @@ final class Leader {
                 completedFuture(editor -> createReseedPlanner().planCatalog(editor));
             case DeferReseedRequest _ ->
                 completedFuture(editor -> createReseedPlanner().planDeferredCatalog(editor));
-            case RecordLoadedExportRequest request -> changeWriteHold(editor -> editor.recordLoad(request));
+            case RecordLoadedExportRequest request -> changeWriteHold(editor -> evidence.recordLoad(editor, request));
+            case CompleteWriteHoldRequest(var coverage) ->
+                changeWriteHold(editor -> evidence.completeHold(editor, coverage));
             case ReleaseWriteHoldRequest _ -> changeWriteHold(WriteHoldEditor::releaseHold);
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
@@ -264,6 +270,7 @@ final class Leader {
         RegionStatus status = report.status();
         Catalog catalog = proposer.getCatalog();
         String region = status.region();
+        evidence.addReport(report);
         if (!catalog.topology().listRegions().contains(region)) {
             return;
         }
@@ -353,6 +360,10 @@ final class Leader {
                     replication,
                     catalog.writeHold());
         });
+    }
+
+    CompletableFuture<CheckWriteHoldRequest.Result> checkWriteHold(CheckWriteHoldRequest request) {
+        return catalogService.readCatalog(_ -> evidence.checkRegions(request.coverage()));
     }
 
     CompletableFuture<GetNodesRequest.NodeList> describeNodes() {

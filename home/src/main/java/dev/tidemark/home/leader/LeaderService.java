@@ -12,6 +12,7 @@ import dev.tidemark.home.sequencer.Proposer;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.protocol.home.CatalogChangeRequest;
+import dev.tidemark.protocol.home.CheckWriteHoldRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
 import dev.tidemark.protocol.home.GetRebuildRequest;
@@ -74,6 +75,7 @@ public final class LeaderService {
         registerHandler(
                 GetCatalogRequest.class,
                 (current, _) -> current.getCatalogService().changeCatalog(CatalogEditor::catalog));
+        registerHandler(CheckWriteHoldRequest.class, Leader::checkWriteHold);
         registerHandler(CatalogChangeRequest.class, Leader::executeChange);
         ClusterReporter reporter = new ClusterReporter(context.metrics());
         loop.schedulePeriodically(REPORT_INTERVAL, () -> {

@@ -187,7 +187,10 @@ final class RegionMonitor {
                 gapCounts.get(gapCounts.size() / 2),
                 getWanBytes(region).liveBytes(),
                 getWanBytes(region).bulkBytes(),
-                newest.link().historyMismatch());
+                newest.link().historyMismatch()
+                        || listRecentStatuses().stream()
+                                .anyMatch(status -> status.region().equals(region)
+                                        && status.link().needsReseed()));
     }
 
     /** Returns each serving shard's highest applied position, or -1 if its reported replicas are all backfilling. */

@@ -230,7 +230,7 @@ class BackupTest {
         Catalog held = readCatalog(restoreNode(backup, TestTopology.TOPOLOGY, replacesTopology, true));
         Catalog writable = readCatalog(restoreNode(backup, TestTopology.TOPOLOGY, replacesTopology, false));
 
-        assertThat(held.writeHold()).isEqualTo(new WriteHold(6, List.of(), List.of(), false));
+        assertThat(held.writeHold()).isEqualTo(new WriteHold(6, List.of(), List.of(), false, 0));
         assertThat(writable.writeHold()).isNull();
         assertThat(held.history()).isNotEqualTo(writable.history());
     }

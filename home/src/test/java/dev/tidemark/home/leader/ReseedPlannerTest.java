@@ -35,7 +35,7 @@ class ReseedPlannerTest {
     private final ReseedPlanner planner = new ReseedPlanner(List.of(status), 1, 5000);
     private final ReseedPlanner plannerWithoutReports = new ReseedPlanner(List.of(), 2, 6000);
     private final Catalog held =
-            Catalog.createEmpty(topology).withWriteHold(new WriteHold(5, List.of(), List.of(), false));
+            Catalog.createEmpty(topology).withWriteHold(new WriteHold(5, List.of(), List.of(), false, 0));
 
     @Test
     void beginsADeferredReseedWithTheLastLoadAlsoUnderANewLeader() {
@@ -68,8 +68,8 @@ class ReseedPlannerTest {
 
     private Catalog recordLoad(Catalog catalog, String indexName) {
         CatalogEditor editor = createEditor(catalog);
-        var request = new RecordLoadedExportRequest(indexName, List.of("first", "second"), 5);
-        return plannerWithoutReports.addDeferredReseed(editor, new WriteHoldEditor(editor).recordLoad(request));
+        var request = new RecordLoadedExportRequest(indexName, List.of("first", "second"), 5, null);
+        return plannerWithoutReports.addDeferredReseed(editor, new WriteHoldEditor(editor).recordLoad(request, 0));
     }
 
     private static CatalogEditor createEditor(Catalog catalog) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.protocol.home.ExportCoverage;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
 import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.WriteCondition;
@@ -68,7 +69,8 @@ class WriteHoldTest {
 
     @Test
     void awaitsEveryIndexOfEveryExportedRegionAcrossLeaders() {
-        WriteHold expected = new WriteHold(backupSeqNo, List.of("items"), List.of("second", "third"), false);
+        WriteHold expected =
+                new WriteHold(backupSeqNo, List.of("items"), List.of("second", "third"), false, backupSeqNo + 1);
         assertThat(recordLoad("items", "items", "second", "third")).isEqualTo(expected);
         home.changeLeader();
         assertThat(recordLoad("items", "items", "second", "third")).isEqualTo(expected);
@@ -105,11 +107,12 @@ class WriteHoldTest {
         restoreCurrentState();
 
         assertThat(recordLoad("second", "items", "second"))
-                .isEqualTo(new WriteHold(backupSeqNo, List.of("second"), List.of("items"), false));
+                .isEqualTo(new WriteHold(backupSeqNo, List.of("second"), List.of("items"), false, backupSeqNo + 1));
     }
 
     private @Nullable WriteHold recordLoad(String indexName, String... regionIndexNames) {
-        return home.call(new RecordLoadedExportRequest(indexName, List.of(regionIndexNames), backupSeqNo))
+        var coverage = new ExportCoverage(List.of(), backupSeqNo + 1, null, null, null, true);
+        return home.call(new RecordLoadedExportRequest(indexName, List.of(regionIndexNames), backupSeqNo, coverage))
                 .catalog()
                 .writeHold();
     }

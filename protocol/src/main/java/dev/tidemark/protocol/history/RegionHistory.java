@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param homeEpochs null if home did not answer
  * @param remoteRelays the voting relays of the other regions
+ * @param catalog null from a gateway of release 0.4.0
  */
 public record RegionHistory(
         String name,
@@ -20,4 +21,5 @@ public record RegionHistory(
         List<String> relays,
         List<String> remoteRelays,
         List<ServedIndex> indexes,
-        Map<Long, ChangePositions> changesByIndexId) {}
+        Map<Long, ChangePositions> changesByIndexId,
+        @Nullable EncodedCatalog catalog) {}

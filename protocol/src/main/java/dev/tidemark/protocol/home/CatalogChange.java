@@ -8,6 +8,7 @@ import java.util.List;
 public sealed interface CatalogChange
         permits CatalogChange.OfIndex,
                 AddNodesRequest,
+                CompleteWriteHoldRequest,
                 CreateIndexRequest,
                 DeferReseedRequest,
                 DrainNodeRequest,

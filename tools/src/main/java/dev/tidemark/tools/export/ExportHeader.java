@@ -3,11 +3,16 @@ package dev.tidemark.tools.export;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.protocol.home.ExportCoverage;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The first line of an export, whose rows are the changes of {@code index} after {@code afterSeqNo} through {@code
@@ -18,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param regionAliases those of every index. One that has moved is left to the export of its new index.
  * @param regionIndexNames those of every index; null in a file of release 0.3.0
  * @param fromLogNode whether the rows are those of a fenced log node, which may be newer than a region's
+ * @param term the Raft term of that log node's last record
+ * @param catalog that at {@code watermark}, without the other indexes; null from release 0.4.0
+ * @param formerHome the backup's home, or the log node's; null from release 0.4.0
  */
 public record ExportHeader(
         int formatVersion,
@@ -32,14 +40,36 @@ public record ExportHeader(
         @Nullable List<String> regionIndexNames,
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean fromLogNode) {
+        boolean fromLogNode,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long term,
+        @Nullable String formerHome,
+        @Nullable EncodedCatalog catalog) {
     /** The only property of the line. */
     public static final String PROPERTY_NAME = "_export";
 
-    static final int FORMAT_VERSION = 1;
+    /** Version 2 ends with an {@link ExportChecksum}. */
+    static final int FORMAT_VERSION = 2;
 
-    String describeRows(long putCount, long deleteCount) {
-        return putCount + " documents and " + deleteCount + " deletes, from after seq_no " + afterSeqNo + " through "
-                + watermark;
+    /** Returns whether the file with this first line must end with an {@link ExportChecksum}. Fails if this build cannot read it. */
+    public static boolean requiresChecksum(JsonNode headerJson) throws IOException {
+        int version = headerJson.path("formatVersion").asInt(0);
+        if (version < 1 || version > FORMAT_VERSION) {
+            throw new IOException("the export has the format version [" + headerJson.path("formatVersion")
+                    + "]; this build reads 1 to " + FORMAT_VERSION);
+        }
+        return version > 1;
+    }
+
+    ExportCoverage createCoverage(boolean allowsMissingWrites) {
+        Map<String, List<String>> relaysByRegion =
+                catalog == null ? null : catalog.decodeCatalog().topology().collectVotingRelays();
+        return new ExportCoverage(epochs, watermark, relaysByRegion, formerHome, null, allowsMissingWrites);
+    }
+
+    static EncodedCatalog encodeWithOneIndex(Catalog catalog, long indexId) {
+        return EncodedCatalog.encodeCatalog(
+                catalog.withIndexes(catalog.findIndex(indexId).stream().toList())
+                        .withDeletedIndexes(List.of()));
     }
 }

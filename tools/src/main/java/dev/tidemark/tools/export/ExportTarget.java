@@ -38,11 +38,13 @@ public final class ExportTarget {
     private final ServedIndex exported;
     private final Consumer<String> log;
     private final long sharedSeqNo;
+    private final boolean allowsMissingWrites;
     /** How home differs from the export, where its state may be the newer one. */
     private final List<String> conflicts = new ArrayList<>();
 
     private List<ServedIndex> homeIndexes;
     private Map<Long, ChangePositions> homeChangesByIndexId;
+    private long homeSeqNo;
     private boolean createdIndex;
 
     /**
@@ -56,10 +58,7 @@ public final class ExportTarget {
             boolean allowsMissingWrites,
             Consumer<String> log)
             throws IOException {
-        if (headerJson.path("formatVersion").asInt(0) != ExportHeader.FORMAT_VERSION) {
-            throw new IOException("the export has the format version [" + headerJson.path("formatVersion")
-                    + "]; this build reads " + ExportHeader.FORMAT_VERSION);
-        }
+        this.allowsMissingWrites = allowsMissingWrites;
         this.gateway = gateway;
         this.log = log;
         header = Json.MAPPER.readValue(headerJson.toString(), ExportHeader.class);
@@ -71,6 +70,7 @@ public final class ExportTarget {
         RegionHistory region = fetchCurrentHistory();
         homeIndexes = region.indexes();
         homeChangesByIndexId = region.changesByIndexId();
+        homeSeqNo = region.watermark();
         sharedSeqNo = new History(header.epochs()).findCommonSeqNo(header.watermark(), new History(region.epochs()));
         if (sharedSeqNo < header.afterSeqNo() && !hasWholeIndex()) {
             throw new IOException("the file has the changes after seq_no " + header.afterSeqNo()
@@ -82,7 +82,7 @@ public final class ExportTarget {
         }
     }
 
-    /** Must precede the rows, because they would win over those of a later export, and the last load begins the re-seed. */
+    /** Also applies without a write hold, whose end home checks by itself. */
     private void checkExportIsCurrent() throws IOException {
         for (Map.Entry<String, JsonNode> region : fetchRegionsAwaitingReseed()) {
             long watermark = region.getValue().required("watermark").asLong();
@@ -139,15 +139,24 @@ public final class ExportTarget {
         }
     }
 
-    /** Returns the position after which any write at home is newer than every row. Versions order the rows of two exports of one history. */
-    public long getReplaceableSeqNo() {
-        return findHomeIndex()
-                .filter(_ -> header.fromLogNode())
-                .map(index -> homeChangesByIndexId.get(index.id()))
-                .map(ChangePositions::heldRange)
-                .filter(range -> range.backupSeqNo() == sharedSeqNo)
-                .map(ChangePositions.HeldRange::endSeqNo)
-                .orElse(sharedSeqNo);
+    /**
+     * Returns the position after which any write at home is newer than every row. Through it, home has only the shared history and the rows
+     * of exports, which their versions order.
+     */
+    public long getReplaceableSeqNo() throws IOException {
+        ServedIndex index = findHomeIndex().orElse(null);
+        if (index == null || createdIndex) {
+            return sharedSeqNo;
+        }
+        ChangePositions changes = homeChangesByIndexId.getOrDefault(index.id(), ChangePositions.NONE);
+        if (changes.writeSeqNoBound() > 0
+                && findEarliestWrite(index, new NewWrite("", "", Long.MAX_VALUE))
+                                .seqNo()
+                        > changes.writeSeqNoBound()) {
+            return homeSeqNo;
+        }
+        ChangePositions.HeldRange range = changes.heldRange();
+        return range != null && range.backupSeqNo() == sharedSeqNo ? range.endSeqNo() : sharedSeqNo;
     }
 
     /**
@@ -325,21 +334,23 @@ public final class ExportTarget {
                     "an export of release 0.3.0 cannot end a write hold; after the last load, run 'tidemark resume-writes'");
             return 0;
         }
-        RestResponse response = gateway.executeWithRetries(
-                RestRequest.create(
-                        "POST",
-                        "/_write_hold/_loaded",
+        RestResponse response = new WriteHoldClient(gateway)
+                .sendRequest(
+                        "_loaded",
                         Map.of(
                                 "index",
                                 exported.name(),
                                 "region_indices",
                                 header.regionIndexNames(),
                                 "shared_seq_no",
-                                sharedSeqNo)),
-                IndexExport.RETRY_TIMEOUT);
-        if (response.status() == 400 && response.describe().contains("no handler found")) {
+                                sharedSeqNo,
+                                "coverage",
+                                header.createCoverage(allowsMissingWrites)));
+        if (response.status() == 400
+                && (response.describe().contains("no handler found")
+                        || response.describe().contains("[coverage]"))) {
             log.accept(
-                    "a gateway of release 0.3.0 cannot end a write hold; after the last load, run 'tidemark resume-writes' with the --url of an upgraded gateway");
+                    "a gateway before release 0.5.0 cannot end a write hold; load each file through an upgraded gateway");
             return 0;
         }
         JsonNode result = response.requireJson();

@@ -26,7 +26,6 @@ import java.util.function.Consumer;
 import org.apache.lucene.util.IOConsumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.util.RawValue;
 
 /**
  * Writes the changes of one index that a region holds beyond the history that it shares with a backup and with home.
@@ -38,7 +37,7 @@ public final class IndexExport {
     private static final int MAX_HIT_PAGE_SIZE = 100;
     private static final int ID_PAGE_SIZE = 5_000;
     private static final int HIT_DEPTH = 4;
-    private static final String RELAY_FAILURE_MESSAGE = "a relay failed while its log was read; export again";
+    static final String RELAY_FAILURE_MESSAGE = "a relay failed while its log was read; export again";
 
     private final RestTarget gateway;
     private final BackupContents backup;
@@ -54,18 +53,15 @@ public final class IndexExport {
     /** The position through which home or the backup has the tombstones of the region's history. */
     private final long knownTombstonesSeqNo;
 
-    private long putCount;
-    private long deleteCount;
-
     /** Fails if the region holds nothing that home or the backup lacks. {@code log} receives what the file may lack. */
-    public IndexExport(RestTarget gateway, BackupContents backup, String indexName, Consumer<String> log)
+    public IndexExport(SurvivingHistory survivor, BackupContents backup, String indexName, Consumer<String> log)
             throws IOException {
-        this.gateway = gateway;
+        gateway = survivor.gateway();
         this.backup = backup;
         this.log = log;
-        RegionHistory readPoint = fetchHistory(gateway);
+        RegionHistory readPoint = survivor.readPoint();
         readPointSeqNo = readPoint.watermark();
-        region = new RelayDeletes(gateway, readPoint, 0).findLogEnd(log);
+        region = survivor.logEnd();
         History history = new History(region.epochs());
         Catalog backupCatalog = backup.readCatalog();
         sharedBackupSeqNo =
@@ -83,7 +79,7 @@ public final class IndexExport {
             throw new IOException("the region's watermark " + region.watermark() + " is below the backup's seq_no "
                     + backup.getSeqNo() + ", so it has nothing to export");
         }
-        List<ServedIndex> indexes = fetchLastIndexes(gateway, region, readPointSeqNo);
+        List<ServedIndex> indexes = survivor.listIndexes();
         ServedIndex index = selectIndex(indexes, indexName, "the region");
         knownTombstonesSeqNo = sharedHomeSeqNo;
         backupHasIndex = index.id() <= sharedBackupSeqNo
@@ -100,13 +96,14 @@ public final class IndexExport {
         Optional<List<ServedIndex>> baseIndexes =
                 sharedHomeSeqNo == sharedBackupSeqNo && sharedBackupSeqNo == backup.getSeqNo()
                         ? Optional.of(ServedIndex.describeIndexes(backupCatalog, region.name()))
-                        : fetchPastIndexes(gateway, region, sharedHomeSeqNo);
+                        : survivor.fetchPastIndexes(sharedHomeSeqNo).map(PastIndexes::indexes);
         Map<String, String> baseIndexNamesByAlias = new TreeMap<>();
         ServedIndex baseIndex = null;
         for (ServedIndex past : baseIndexes.orElse(List.of())) {
             past.aliases().forEach(alias -> baseIndexNamesByAlias.put(alias, past.name()));
             baseIndex = past.id() == index.id() ? past : baseIndex;
         }
+        Catalog catalog = survivor.findCatalog();
         header = new ExportHeader(
                 ExportHeader.FORMAT_VERSION,
                 afterSeqNo,
@@ -118,22 +115,16 @@ public final class IndexExport {
                 indexes.stream().flatMap(other -> other.aliases().stream()).toList(),
                 baseIndexNamesByAlias,
                 indexes.stream().map(ServedIndex::name).toList(),
-                false);
-    }
-
-    /** Returns the indexes at the end of the relays' logs. */
-    public static List<String> listIndexNames(RestTarget gateway) throws IOException {
-        RegionHistory readPoint = fetchHistory(gateway);
-        RegionHistory region = new RelayDeletes(gateway, readPoint, 0).findLogEnd(_ -> {});
-        return fetchLastIndexes(gateway, region, readPoint.watermark()).stream()
-                .map(ServedIndex::name)
-                .toList();
+                false,
+                null,
+                backupCatalog.topology().homeRegion(),
+                catalog == null ? null : ExportHeader.encodeWithOneIndex(catalog, index.id()));
     }
 
     /** Returns the indexes that home has from the shared history, and that are not among the lost history's {@code indexNames}. */
-    public static List<String> listDeletedIndexNames(RestTarget gateway, List<String> indexNames) throws IOException {
-        RegionHistory region = new RelayDeletes(gateway, fetchHistory(gateway), 0).findLogEnd(_ -> {});
-        return selectDeletedIndexNames(region, fetchHomeHistory(gateway), indexNames);
+    public static List<String> listDeletedIndexNames(SurvivingHistory survivor, List<String> indexNames)
+            throws IOException {
+        return selectDeletedIndexNames(survivor.logEnd(), fetchHomeHistory(survivor.gateway()), indexNames);
     }
 
     static List<String> selectDeletedIndexNames(RegionHistory region, RegionHistory home, List<String> indexNames) {
@@ -154,31 +145,6 @@ public final class IndexExport {
                         + indexes.stream().map(ServedIndex::name).toList()));
     }
 
-    private static List<ServedIndex> fetchLastIndexes(RestTarget gateway, RegionHistory region, long readPointSeqNo)
-            throws IOException {
-        return region.watermark() == readPointSeqNo
-                ? region.indexes()
-                : fetchPastIndexes(gateway, region, region.watermark())
-                        .orElseThrow(() -> new IOException(RELAY_FAILURE_MESSAGE));
-    }
-
-    private static Optional<List<ServedIndex>> fetchPastIndexes(RestTarget gateway, RegionHistory region, long seqNo)
-            throws IOException {
-        for (String relay : region.relays()) {
-            String path = "/_history/" + RestRequest.encodeSegment(relay) + "/indexes?at=" + seqNo;
-            RestResponse response =
-                    gateway.executeWithRetries(RestRequest.create("GET", path), RelayDeletes.RELAY_RETRY_TIMEOUT);
-            if (response.isSuccessful()) {
-                PastIndexes past = Json.MAPPER.readValue(response.body(), PastIndexes.class);
-                if (past.indexes() != null
-                        && new History(region.epochs()).findCommonSeqNo(seqNo, new History(past.epochs())) == seqNo) {
-                    return Optional.of(past.indexes());
-                }
-            }
-        }
-        return Optional.empty();
-    }
-
     static RegionHistory fetchHistory(RestTarget gateway) throws IOException {
         return fetchHistory(gateway, "/_history?timeout=20s");
     }
@@ -197,8 +163,8 @@ public final class IndexExport {
     /**
      * Returns a summary of the rows. Fails if the region has lost a tombstone that home may lack, unless {@code allowsMissingDeletes}.
      */
-    public String writeRows(Writer output, boolean allowsMissingDeletes) throws IOException {
-        writeLine(output, Map.of(ExportHeader.PROPERTY_NAME, header));
+    public String writeRows(Writer file, boolean allowsMissingDeletes) throws IOException {
+        ExportWriter output = new ExportWriter(file, header);
         RelayDeletes logs = new RelayDeletes(gateway, region, header.index().id());
         exportTail(logs, output, allowsMissingDeletes);
         long lastMissingSeqNo = logs.scanRecords(
@@ -216,22 +182,22 @@ public final class IndexExport {
         if (header.index().id() <= readPointSeqNo) {
             exportPuts(output);
         }
-        if (putCount + deleteCount == 0
+        if (output.getRowCount() == 0
                 && region.homeEpochs() == null
                 && new History(region.epochs()).findRestoreSeqNo(region.watermark()) > header.afterSeqNo()) {
             throw new IOException("the region has followed a restored home since this backup, and holds no later write"
                     + " to the index; the writes that home lost are only in a region that has not");
         }
 
-        return header.describeRows(putCount, deleteCount);
+        return output.writeTrailer();
     }
 
     /** Exports the writes that no search shows. It scans twice, because a file must have only the last row of an id. */
-    private void exportTail(RelayDeletes logs, Writer output, boolean allowsGap) throws IOException {
+    private void exportTail(RelayDeletes logs, ExportWriter output, boolean allowsGap) throws IOException {
         long afterSeqNo = Math.max(header.afterSeqNo(), readPointSeqNo);
         long lastMissingSeqNo =
                 logs.scanRecords(afterSeqNo, region.watermark(), true, records -> records.forEach(tail::addRecord));
-        IOConsumer<DocumentRecord> rowWriter = record -> exportRecord(record, output);
+        IOConsumer<DocumentRecord> rowWriter = output::writeRecord;
         // The put of an updated document can precede afterSeqNo.
         long rescanAfterSeqNo = tail.listPendingUpdates().stream()
                 .mapToLong(update -> update.contentSeqNo() - 1)
@@ -239,7 +205,7 @@ public final class IndexExport {
                 .reduce(afterSeqNo, Math::min);
         logs.scanRecords(
                 rescanAfterSeqNo, region.watermark(), true, records -> tail.emitLastStates(records, rowWriter));
-        if (putCount + deleteCount + tail.listPendingUpdates().size() != tail.getIdCount()) {
+        if (output.getRowCount() + tail.listPendingUpdates().size() != tail.getIdCount()) {
             throw new IOException(RELAY_FAILURE_MESSAGE);
         }
         exportSearchableUpdates(rowWriter);
@@ -310,34 +276,7 @@ public final class IndexExport {
         log.accept(description);
     }
 
-    private void exportRecord(DocumentRecord record, Writer output) throws IOException {
-        writeRecord(record, output);
-        if (record instanceof DocumentRecord.Put) {
-            putCount++;
-        } else {
-            deleteCount++;
-        }
-    }
-
-    static void writeRecord(DocumentRecord record, Writer output) throws IOException {
-        ObjectNode row = Json.MAPPER.createObjectNode().put("_id", record.id());
-        putVersions(row, record);
-        if (record instanceof DocumentRecord.Put put) {
-            row.putRawValue("_source", new RawValue(new String(put.source(), UTF_8)));
-        } else {
-            row.putNull("_source");
-        }
-        writeLine(output, row);
-    }
-
-    private static void putVersions(ObjectNode row, DocumentRecord record) {
-        row.put("_version", record.version());
-        if (!record.externalVersion().isImpliedBy(record.version())) {
-            row.put(ExternalVersion.FIELD_NAME, record.externalVersion().formatText());
-        }
-    }
-
-    private void exportPuts(Writer output) throws IOException {
+    private void exportPuts(ExportWriter output) throws IOException {
         long lastSeqNo = header.afterSeqNo();
         int pageSize = MAX_HIT_PAGE_SIZE;
         while (true) {
@@ -357,10 +296,8 @@ public final class IndexExport {
             for (JsonNode hit : hits) {
                 lastSeqNo = hit.requiredAt("/sort/0").asLong();
                 if (!tail.containsId(hit.required("_id").asString())) {
-                    writeLine(
-                            output,
+                    output.writeRow(
                             ((ObjectNode) hit).retain("_id", "_version", ExternalVersion.FIELD_NAME, "_source"));
-                    putCount++;
                 }
             }
             pageSize = Math.min(MAX_HIT_PAGE_SIZE, pageSize + 1);
@@ -368,7 +305,7 @@ public final class IndexExport {
     }
 
     /** Without the log, a delete shows only as an id of the backup that the region lacks. */
-    private void deriveDeletes(Writer output) throws IOException {
+    private void deriveDeletes(ExportWriter output) throws IOException {
         if (backupHasIndex) {
             backup.scanDocuments(
                     header.index().id(),
@@ -383,7 +320,7 @@ public final class IndexExport {
     }
 
     /** Writes a delete for each id of {@code records} that the region lacks. Only a tombstone tells its version. */
-    private void exportDeletes(List<? extends DocumentRecord> records, Writer output) throws IOException {
+    private void exportDeletes(List<? extends DocumentRecord> records, ExportWriter output) throws IOException {
         int pageSize = ID_PAGE_SIZE;
         for (int start = 0; start < records.size(); ) {
             List<? extends DocumentRecord> page = records.subList(start, Math.min(records.size(), start + pageSize));
@@ -396,16 +333,17 @@ public final class IndexExport {
             }
             JsonNode results = parseRead(response).required("docs");
             for (int index = 0; index < page.size(); index++) {
-                if (!results.required(index).required("found").asBoolean()
-                        && !tail.containsId(page.get(index).id())) {
-                    ObjectNode row = Json.MAPPER
+                DocumentRecord record = page.get(index);
+                if (results.required(index).required("found").asBoolean() || tail.containsId(record.id())) {
+                    continue;
+                }
+                if (record instanceof DocumentRecord.Delete) {
+                    output.writeRecord(record);
+                } else {
+                    output.writeRow(Json.MAPPER
                             .createObjectNode()
-                            .put("_id", page.get(index).id());
-                    if (page.get(index) instanceof DocumentRecord.Delete tombstone) {
-                        putVersions(row, tombstone);
-                    }
-                    writeLine(output, row.putNull("_source"));
-                    deleteCount++;
+                            .put("_id", record.id())
+                            .putNull("_source"));
                 }
             }
             start += page.size();
@@ -433,11 +371,5 @@ public final class IndexExport {
                     + ", so it still follows a home");
         }
         return body;
-    }
-
-    /** A source can have line breaks, but only between its tokens. */
-    static void writeLine(Writer output, Object row) throws IOException {
-        output.write(Json.MAPPER.writeValueAsString(row).replace('\n', ' ').replace('\r', ' '));
-        output.write('\n');
     }
 }

@@ -15,11 +15,9 @@ import java.util.Map;
 public final class LogNodeExport {
     private final BackupContents store;
     private final ExportHeader header;
-    private long putCount;
-    private long deleteCount;
 
-    /** Fails if home has every record of {@code store}. */
-    public LogNodeExport(RestTarget gateway, BackupContents store, String indexName) throws IOException {
+    /** Fails if home has every record of {@code store}, whose last record has the Raft term {@code term}. */
+    public LogNodeExport(RestTarget gateway, BackupContents store, long term, String indexName) throws IOException {
         this.store = store;
         Catalog catalog = store.readCatalog();
         long sharedSeqNo = catalog.history()
@@ -31,32 +29,34 @@ public final class LogNodeExport {
         }
         List<ServedIndex> indexes =
                 ServedIndex.describeIndexes(catalog, catalog.topology().homeRegion());
+        ServedIndex exported = IndexExport.selectIndex(indexes, indexName, "the log node");
         header = new ExportHeader(
                 ExportHeader.FORMAT_VERSION,
                 sharedSeqNo,
                 store.getSeqNo(),
                 catalog.history().epochs(),
-                IndexExport.selectIndex(indexes, indexName, "the log node"),
+                exported,
                 0,
                 null,
                 indexes.stream().flatMap(index -> index.aliases().stream()).toList(),
                 Map.of(),
                 indexes.stream().map(ServedIndex::name).toList(),
-                true);
+                true,
+                term,
+                catalog.topology().homeRegion(),
+                ExportHeader.encodeWithOneIndex(catalog, exported.id()));
     }
 
     /** Returns a summary of the rows. */
     public String writeRows(Writer output) throws IOException {
-        IndexExport.writeLine(output, Map.of(ExportHeader.PROPERTY_NAME, header));
+        ExportWriter writer = new ExportWriter(output, header);
         store.scanDocuments(header.index().id(), records -> {
             for (DocumentRecord record : records) {
                 if (record.seqNo() > header.afterSeqNo()) {
-                    IndexExport.writeRecord(record, output);
-                    putCount += record instanceof DocumentRecord.Put ? 1 : 0;
-                    deleteCount += record instanceof DocumentRecord.Delete ? 1 : 0;
+                    writer.writeRecord(record);
                 }
             }
         });
-        return header.describeRows(putCount, deleteCount);
+        return writer.writeTrailer();
     }
 }

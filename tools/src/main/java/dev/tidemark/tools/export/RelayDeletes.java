@@ -91,7 +91,8 @@ final class RelayDeletes {
                 List.copyOf(sourceRelays),
                 region.remoteRelays(),
                 region.indexes(),
-                region.changesByIndexId());
+                region.changesByIndexId(),
+                region.catalog());
     }
 
     /** A region that ends before two histories part is a prefix of both, so its own epochs exclude neither. */

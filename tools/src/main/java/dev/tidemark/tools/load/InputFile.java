@@ -1,5 +1,6 @@
 package dev.tidemark.tools.load;
 
+import dev.tidemark.tools.export.ExportChecksum;
 import dev.tidemark.tools.export.ExportHeader;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A file of records: NDJSON, a JSON array or CSV, gzipped or not, as its content shows. It is read once, and only its
+ * A file of records: NDJSON, a JSON array or CSV, gzipped or not, as its content shows. Only an export is read twice, and only the
  * first rows are held in memory. Not thread-safe.
  */
 public final class InputFile implements Closeable {
@@ -53,19 +54,37 @@ public final class InputFile implements Closeable {
         try {
             reader = openReader(log);
             sampleRows();
+            if (exportHeader != null && ExportHeader.requiresChecksum(exportHeader)) {
+                verifyExport();
+            }
         } catch (IOException e) {
             rawInput.close();
             throw describeFailure(e);
         }
     }
 
-    private RowReader openReader(Consumer<String> log) throws IOException {
-        InputStream bytes = new BufferedInputStream(rawInput, PREFIX_LENGTH);
+    private void verifyExport() throws IOException {
+        if (!Files.isRegularFile(path)) {
+            throw new IOException("an export is verified before its first row is sent, so it must be a regular file");
+        }
+        lastLineNumber = 0;
+        try (InputStream input = Files.newInputStream(path);
+                BufferedReader text = openText(input)) {
+            ExportChecksum.verifyLines(text);
+        }
+    }
+
+    private BufferedReader openText(InputStream input) throws IOException {
+        InputStream bytes = new BufferedInputStream(input, PREFIX_LENGTH);
         bytes.mark(2);
         boolean gzipped = (bytes.read() | bytes.read() << 8) == GZIPInputStream.GZIP_MAGIC;
         bytes.reset();
-        BufferedReader text = new BufferedReader(new InputStreamReader(
+        return new BufferedReader(new InputStreamReader(
                 gzipped ? new GZIPInputStream(bytes, PREFIX_LENGTH) : bytes, options.encoding.newDecoder()));
+    }
+
+    private RowReader openReader(Consumer<String> log) throws IOException {
+        BufferedReader text = openText(rawInput);
         text.mark(PREFIX_LENGTH + 1);
         CharBuffer buffer = CharBuffer.allocate(PREFIX_LENGTH);
         while (buffer.hasRemaining() && text.read(buffer) >= 0) {
@@ -129,7 +148,11 @@ public final class InputFile implements Closeable {
     private @Nullable Row readFromFile() throws IOException {
         Row row = reader.readRow();
         lastLineNumber = row == null ? lastLineNumber : row.lineNumber();
-        return row;
+        return row instanceof Row.Parsed parsed
+                        && parsed.fields().size() == 1
+                        && parsed.fields().has(ExportChecksum.PROPERTY_NAME)
+                ? readFromFile()
+                : row;
     }
 
     /** Returns null at the end of the file. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Loads through a stub of a gateway whose home was restored from a backup. */
 class ExportTargetTest {
@@ -38,11 +41,7 @@ class ExportTargetTest {
     @BeforeEach
     void startGateway() throws IOException {
         gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        var epochs = LOST_HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
-        addRoute(
-                "/_history/home",
-                200,
-                new RegionHistory("us", HOME_SEQ_NO, epochs, epochs, List.of(), List.of(), List.of(INDEX), Map.of()));
+        addHomeRoute(ChangePositions.NONE);
         gateway.start();
     }
 
@@ -70,6 +69,41 @@ class ExportTargetTest {
         createTarget(false).refreshIndex();
 
         assertThat(messages).containsExactly("the rows become searchable in this region with its re-seed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"901, 1000", "900, 5"})
+    void replacesTheRowsOfAnotherExportUnlessHomeHasOtherWrites(long firstWriteSeqNo, long expectedSeqNo)
+            throws IOException {
+        gateway.removeContext("/_history/home");
+        addHomeRoute(ChangePositions.NONE.withWriteSeqNoBound(900));
+        addRoute(
+                "/_history/changes",
+                200,
+                Json.MAPPER
+                        .createObjectNode()
+                        .put("id", "sold")
+                        .put("seq_no", firstWriteSeqNo)
+                        .putNull("cursor"));
+
+        assertThat(createTarget(true).getReplaceableSeqNo()).isEqualTo(expectedSeqNo);
+    }
+
+    private void addHomeRoute(ChangePositions changes) {
+        var epochs = LOST_HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
+        addRoute(
+                "/_history/home",
+                200,
+                new RegionHistory(
+                        "us",
+                        HOME_SEQ_NO,
+                        epochs,
+                        epochs,
+                        List.of(),
+                        List.of(),
+                        List.of(INDEX),
+                        Map.of(INDEX.id(), changes),
+                        null));
     }
 
     private void reportLostHistory(long watermark) {
@@ -111,7 +145,10 @@ class ExportTargetTest {
                 List.of(),
                 Map.of(),
                 List.of("items"),
-                false);
+                false,
+                null,
+                null,
+                null);
         URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
         return new ExportTarget(
                 client.openTarget(url), Json.MAPPER.valueToTree(header), "items", allowsMissingWrites, messages::add);

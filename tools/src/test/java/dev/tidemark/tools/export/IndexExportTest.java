@@ -31,7 +31,9 @@ import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -146,7 +148,8 @@ class IndexExportTest {
                 .map(index -> new ServedIndex(
                         index.getValue(), index.getKey(), List.of(), definition, definition, 0L, Map.of()))
                 .toList();
-        return new RegionHistory("eu", watermark, history.epochs(), null, List.of(), List.of(), indexes, Map.of());
+        return new RegionHistory(
+                "eu", watermark, history.epochs(), null, List.of(), List.of(), indexes, Map.of(), null);
     }
 
     private void setTailRecords(
@@ -281,9 +284,15 @@ class IndexExportTest {
             var manifest = new Backup.Manifest(new UUID(1, 1), 0, BACKUP_SEQ_NO, List.of(), List.of());
             URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
             StringWriter output = new StringWriter();
-            new IndexExport(client.openTarget(url), new Backup(backupDirectory, manifest), "items", _ -> {})
+            new IndexExport(
+                            SurvivingHistory.fetchHistory(client.openTarget(url), _ -> {}),
+                            new Backup(backupDirectory, manifest),
+                            "items",
+                            _ -> {})
                     .writeRows(output, false);
-            return output.toString().replace('"', '\'').lines().toList();
+            ExportChecksum.verifyLines(new BufferedReader(new StringReader(output.toString())));
+            List<String> lines = output.toString().replace('"', '\'').lines().toList();
+            return lines.subList(0, lines.size() - 1);
         } finally {
             gateway.stop(0);
         }
@@ -301,13 +310,16 @@ class IndexExportTest {
                         List.of("eu-1"),
                         List.of("us-1"),
                         List.of(createIndex(INDEX_ID, List.of())),
-                        Map.of());
+                        Map.of(),
+                        null);
             case "/_history/eu-1/indexes", "/_history/us-1/indexes" -> {
                 DeletePage tail = tailPagesByRelay.getOrDefault(
                         uri.getPath().split("/", -1)[2],
                         createLogPage("after=" + READ_POINT_SEQ_NO, headIndex.id(), hasTail));
                 yield new PastIndexes(
-                        tail.epochs(), uri.getQuery().equals("at=" + tail.headSeqNo()) ? List.of(headIndex) : null);
+                        tail.epochs(),
+                        uri.getQuery().equals("at=" + tail.headSeqNo()) ? List.of(headIndex) : null,
+                        null);
             }
             case "/_history/eu-1/deletes", "/_history/us-1/deletes" -> {
                 DeletePage page = createLogPage(uri.getQuery(), headIndex.id(), hasTail);

@@ -1,0 +1,175 @@
+package dev.tidemark.home.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.channel.readpoint.RegionReport;
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.protocol.home.CheckWriteHoldRequest;
+import dev.tidemark.protocol.home.CompleteWriteHoldRequest;
+import dev.tidemark.protocol.home.ExportCoverage;
+import dev.tidemark.protocol.home.GetReplicationRequest;
+import dev.tidemark.protocol.home.RecordLoadedExportRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Home is {@code us}, and its topology also has {@code eu}. */
+class RegionEvidenceTest {
+    private static final long EXPORT_SEQ_NO = 500;
+    private static final ExportCoverage NO_EXPORT = ExportCoverage.createEmpty("us", false);
+
+    private final SimulatedHome home = new SimulatedHome(1, Map.of());
+    private History lostHistory = History.EMPTY;
+    private long backupSeqNo;
+
+    @BeforeEach
+    void restoreHome() {
+        home.createIndex("items", "{}");
+        home.simulation.runFor(Duration.ofSeconds(1));
+        AppliedState saved = home.getApplied();
+        lostHistory = saved.catalog().history();
+        backupSeqNo = saved.seqNo();
+        WriteHold hold = WriteHold.createForBackup(saved.catalog(), backupSeqNo);
+        home.restoreState(new AppliedState(
+                saved.position(), backupSeqNo, saved.tick(), saved.catalog().withWriteHold(hold)));
+        home.simulation.runFor(Duration.ofSeconds(5));
+        reportFollower("us-1");
+    }
+
+    @Test
+    void endsTheHoldOnceEveryRegionFollowsHome() {
+        assertUnknown("[eu]", () -> completeHold(NO_EXPORT));
+        reportFollower("eu-1");
+
+        assertThat(completeHold(NO_EXPORT)).isNull();
+    }
+
+    @Test
+    void distrustsAReportThatPrecedesTheComparisonOfTheHistories() {
+        // Home's own positions include this one.
+        sendReport("eu-1", lostHistory.findPosition(home.getApplied().seqNo()), false);
+
+        assertUnknown("[eu]", () -> completeHold(NO_EXPORT));
+    }
+
+    @Test
+    void keepsTheHoldForARegionThatTheBackupLacks() {
+        reportFollower("eu-1");
+        assertUnknown("[asia]", () -> completeHold(NO_EXPORT.withGatewayRegion("asia")));
+        reportLostWrites(EXPORT_SEQ_NO, "asia-1");
+
+        assertRefuted("[asia]", () -> completeHold(NO_EXPORT));
+        assertRefuted("[asia]", () -> completeHold(ExportCoverage.createEmpty("us", true)));
+        assertThat(recordLoad("items", createCoverage(EXPORT_SEQ_NO), "items")).isNull();
+    }
+
+    @Test
+    void keepsTheHoldForRelaysThatTheBackupLacks() {
+        reportLostWrites(EXPORT_SEQ_NO, "eu-4", "eu-5");
+        reportFollower("eu-1");
+
+        assertRefuted("[eu]", () -> completeHold(NO_EXPORT));
+        assertThat(home.call(new GetReplicationRequest()).regions().get("eu").historyMismatch())
+                .isTrue();
+    }
+
+    @Test
+    void awaitsTheRelaysThatTheExportNames() {
+        reportFollower("eu-1");
+        var coverage = new ExportCoverage(
+                lostHistory.epochs(), EXPORT_SEQ_NO, Map.of("eu", List.of("eu-4", "eu-5", "eu-6")), "us", null, false);
+        reportLostWrites(EXPORT_SEQ_NO, "eu-4");
+        assertUnknown("[eu]", () -> recordLoad("items", coverage, "items"));
+        reportLostWrites(EXPORT_SEQ_NO, "eu-5");
+
+        assertThat(recordLoad("items", coverage, "items")).isNull();
+    }
+
+    @Test
+    void awaitsTheFirstReportsOfANewTerm() {
+        home.changeLeader();
+        home.createIndex("other", "{}");
+        reportFollower("us-1");
+        reportFollower("eu-1");
+
+        assertThat(home.call(new CheckWriteHoldRequest(NO_EXPORT)).unknownRegions())
+                .isNotEmpty();
+    }
+
+    @Test
+    void refusesAnOutdatedExportUnlessTheOperatorAcceptsTheLoss() {
+        assertUnknown("[eu]", () -> recordLoad("items", createCoverage(EXPORT_SEQ_NO), "items"));
+        reportLostWrites(EXPORT_SEQ_NO + 1, "eu-1", "eu-2");
+        assertRefuted("[eu]", () -> recordLoad("items", createCoverage(EXPORT_SEQ_NO), "items"));
+
+        var accepted = new ExportCoverage(lostHistory.epochs(), EXPORT_SEQ_NO, null, "us", null, true);
+        assertThat(recordLoad("items", accepted, "items")).isNull();
+    }
+
+    @Test
+    void refusesALongerExportOfAnotherHistory() {
+        History.Position position = lostHistory.appendEpoch(77, EXPORT_SEQ_NO).findPosition(EXPORT_SEQ_NO);
+        List.of("eu-1", "eu-2").forEach(relay -> sendReport(relay, position, true));
+
+        assertRefuted("[eu]", () -> recordLoad("items", createCoverage(2 * EXPORT_SEQ_NO), "items"));
+    }
+
+    @Test
+    void awaitsALoadedIndexAgainAfterAReportBeyondItsExport() {
+        recordLoad("items", createCoverage(EXPORT_SEQ_NO), "items", "orders");
+        reportLostWrites(EXPORT_SEQ_NO + 1, "eu-1", "eu-2");
+
+        assertThat(recordLoad("orders", createCoverage(EXPORT_SEQ_NO + 1), "items", "orders")
+                        .pendingIndexNames())
+                .containsExactly("items");
+        assertThat(recordLoad("items", createCoverage(EXPORT_SEQ_NO + 1), "items", "orders"))
+                .isNull();
+    }
+
+    private ExportCoverage createCoverage(long seqNo) {
+        return new ExportCoverage(lostHistory.epochs(), seqNo, null, "us", null, false);
+    }
+
+    private @Nullable WriteHold completeHold(ExportCoverage coverage) {
+        return home.call(new CompleteWriteHoldRequest(coverage)).catalog().writeHold();
+    }
+
+    private @Nullable WriteHold recordLoad(String indexName, ExportCoverage coverage, String... regionIndexNames) {
+        return home.call(new RecordLoadedExportRequest(indexName, List.of(regionIndexNames), backupSeqNo, coverage))
+                .catalog()
+                .writeHold();
+    }
+
+    private void reportFollower(String relay) {
+        AppliedState applied = home.getApplied();
+        sendReport(relay, applied.catalog().history().findPosition(applied.seqNo()), false);
+    }
+
+    private void reportLostWrites(long seqNo, String... relays) {
+        List.of(relays).forEach(relay -> sendReport(relay, lostHistory.findPosition(seqNo), true));
+    }
+
+    private void sendReport(String relay, History.Position logEnd, boolean historyMismatch) {
+        LinkStatus link = new LinkStatus(null, "us", List.of(), logEnd.seqNo(), 0, 0, 0, historyMismatch);
+        String region = relay.substring(0, relay.indexOf('-'));
+        var status = new RegionStatus(region, relay, Tick.ZERO, 0L, Map.of(), link, Map.of(), List.of());
+        home.call(new RegionReport(status, 0, List.of(), Map.of(), 0, List.of(logEnd)));
+    }
+
+    private static void assertUnknown(String regions, Runnable change) {
+        assertThatThrownBy(change::run).hasMessageContaining(regions + " have not reported");
+    }
+
+    private static void assertRefuted(String regions, Runnable change) {
+        assertThatThrownBy(change::run).hasMessageContaining(regions + " hold records through seq_no");
+    }
+}

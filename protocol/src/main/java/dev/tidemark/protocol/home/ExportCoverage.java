@@ -1,0 +1,45 @@
+package dev.tidemark.protocol.home;
+
+import dev.tidemark.core.catalog.History;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a lost history that an export has, and the regions that may hold more of it.
+ *
+ * @param seqNo the last exported position in the history of {@code epochs}; 0 without an export
+ * @param votingRelaysByRegion the members at {@code seqNo}; null if only home's are known
+ * @param formerHome the backup's home, which need not report unless it is still home
+ * @param gatewayRegion the region through which the request arrives; home's topology may lack it
+ * @param allowsMissingWrites whether the operator accepts the loss of the writes that only a region holds
+ */
+public record ExportCoverage(
+        List<History.Epoch> epochs,
+        long seqNo,
+        @Nullable Map<String, List<String>> votingRelaysByRegion,
+        @Nullable String formerHome,
+        @Nullable String gatewayRegion,
+        boolean allowsMissingWrites) {
+    public static final ExportCoverage NONE = createEmpty(null, false);
+
+    public ExportCoverage {
+        Objects.requireNonNull(epochs, "[epochs] is required");
+    }
+
+    public static ExportCoverage createEmpty(@Nullable String formerHome, boolean allowsMissingWrites) {
+        return new ExportCoverage(List.of(), 0, null, formerHome, null, allowsMissingWrites);
+    }
+
+    public ExportCoverage withGatewayRegion(String region) {
+        return new ExportCoverage(epochs, seqNo, votingRelaysByRegion, formerHome, region, allowsMissingWrites);
+    }
+
+    /** A position from a relay of release 0.4.0 has no epoch. */
+    public boolean containsPosition(History.Position position) {
+        return position.epochId() == 0
+                ? position.seqNo() <= seqNo
+                : new History(epochs).containsPosition(position, seqNo);
+    }
+}

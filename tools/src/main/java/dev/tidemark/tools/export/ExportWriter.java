@@ -1,0 +1,69 @@
+package dev.tidemark.tools.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
+
+/** Writes the lines of an export: its header, its rows, and its {@link ExportChecksum}. Not thread-safe. */
+final class ExportWriter {
+    private final Writer output;
+    private final ExportHeader header;
+    private final ExportChecksum checksum = new ExportChecksum();
+    private long putCount;
+    private long deleteCount;
+
+    ExportWriter(Writer output, ExportHeader header) throws IOException {
+        this.output = output;
+        this.header = header;
+        writeLine(Map.of(ExportHeader.PROPERTY_NAME, header));
+    }
+
+    void writeRecord(DocumentRecord record) throws IOException {
+        ObjectNode row = Json.MAPPER.createObjectNode().put("_id", record.id()).put("_version", record.version());
+        if (!record.externalVersion().isImpliedBy(record.version())) {
+            row.put(ExternalVersion.FIELD_NAME, record.externalVersion().formatText());
+        }
+        if (record instanceof DocumentRecord.Put put) {
+            row.putRawValue("_source", new RawValue(new String(put.source(), UTF_8)));
+        } else {
+            row.putNull("_source");
+        }
+        writeRow(row);
+    }
+
+    /** The {@code _source} of a delete is null. */
+    void writeRow(ObjectNode row) throws IOException {
+        writeLine(row);
+        if (row.path("_source").isNull()) {
+            deleteCount++;
+        } else {
+            putCount++;
+        }
+    }
+
+    long getRowCount() {
+        return putCount + deleteCount;
+    }
+
+    /** Marks the export as whole, and returns a summary of its rows. */
+    String writeTrailer() throws IOException {
+        output.write(checksum.formatTrailer() + '\n');
+        return putCount + " documents and " + deleteCount + " deletes, from after seq_no " + header.afterSeqNo()
+                + " through " + header.watermark() + (header.term() == null ? "" : " in term " + header.term());
+    }
+
+    /** A source can have line breaks, but only between its tokens. */
+    private void writeLine(Object value) throws IOException {
+        String line = Json.MAPPER.writeValueAsString(value).replace('\n', ' ').replace('\r', ' ');
+        checksum.addLine(line);
+        output.write(line);
+        output.write('\n');
+    }
+}

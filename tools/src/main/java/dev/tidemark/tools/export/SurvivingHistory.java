@@ -1,0 +1,80 @@
+package dev.tidemark.tools.export;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.protocol.history.PastIndexes;
+import dev.tidemark.protocol.history.RegionHistory;
+import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.protocol.home.ExportCoverage;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of a gateway's region, continued through the end of the longest log of any relay.
+ *
+ * @param readPoint the state at which the region's searches answer
+ * @param logEnd the region with the position and the epochs at that end
+ * @param lastIndexes the definitions at that end
+ */
+public record SurvivingHistory(
+        RestTarget gateway, RegionHistory readPoint, RegionHistory logEnd, PastIndexes lastIndexes) {
+    /** {@code log} receives a message if some relays do not answer. */
+    public static SurvivingHistory fetchHistory(RestTarget gateway, Consumer<String> log) throws IOException {
+        RegionHistory readPoint = IndexExport.fetchHistory(gateway);
+        RegionHistory logEnd = new RelayDeletes(gateway, readPoint, 0).findLogEnd(log);
+        PastIndexes lastIndexes = logEnd.watermark() == readPoint.watermark()
+                ? new PastIndexes(readPoint.epochs(), readPoint.indexes(), readPoint.catalog())
+                : fetchPastIndexes(gateway, logEnd, logEnd.watermark())
+                        .orElseThrow(() -> new IOException(IndexExport.RELAY_FAILURE_MESSAGE));
+        return new SurvivingHistory(gateway, readPoint, logEnd, lastIndexes);
+    }
+
+    public List<ServedIndex> listIndexes() {
+        return Objects.requireNonNull(lastIndexes.indexes());
+    }
+
+    /** Returns the catalog at the end, or null through a gateway of release 0.4.0. */
+    public @Nullable Catalog findCatalog() {
+        return lastIndexes.catalog() == null ? null : lastIndexes.catalog().decodeCatalog();
+    }
+
+    public ExportCoverage createCoverage(String formerHome, boolean allowsMissingWrites) {
+        Catalog catalog = findCatalog();
+        return new ExportCoverage(
+                logEnd.epochs(),
+                logEnd.watermark(),
+                catalog == null ? null : catalog.topology().collectVotingRelays(),
+                formerHome,
+                null,
+                allowsMissingWrites);
+    }
+
+    Optional<PastIndexes> fetchPastIndexes(long seqNo) throws IOException {
+        return fetchPastIndexes(gateway, logEnd, seqNo);
+    }
+
+    private static Optional<PastIndexes> fetchPastIndexes(RestTarget gateway, RegionHistory region, long seqNo)
+            throws IOException {
+        for (String relay : region.relays()) {
+            String path = "/_history/" + RestRequest.encodeSegment(relay) + "/indexes?at=" + seqNo;
+            RestResponse response =
+                    gateway.executeWithRetries(RestRequest.create("GET", path), RelayDeletes.RELAY_RETRY_TIMEOUT);
+            if (response.isSuccessful()) {
+                PastIndexes past = Json.MAPPER.readValue(response.body(), PastIndexes.class);
+                if (past.indexes() != null
+                        && new History(region.epochs()).findCommonSeqNo(seqNo, new History(past.epochs())) == seqNo) {
+                    return Optional.of(past);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+}
