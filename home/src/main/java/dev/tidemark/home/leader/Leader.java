@@ -271,7 +271,8 @@ final class Leader {
         Catalog catalog = proposer.getCatalog();
         String region = status.region();
         evidence.addReport(report);
-        if (!catalog.topology().listRegions().contains(region)) {
+        // A region that joined after the backup is no member, but may hold lost writes.
+        if (!catalog.topology().listRegions().contains(region) && !status.link().needsReseed()) {
             return;
         }
         regions.addReport(status);
