@@ -307,6 +307,7 @@ public final class Sequencer {
     }
 
     private void sequenceWrite(Slice slice, WritePreparer.PreparedWrites prepared) {
+        int mergedBytes = prepared.countNextMergedBytes();
         Resolution resolution = prepared.resolveNextWrite();
         Item item = slice.items.removeFirst();
         Share share = slice.share;
@@ -321,7 +322,10 @@ public final class Sequencer {
             return;
         }
         switch (resolution) {
-            case Resolution.Unchanged(WriteResult result) -> completeItem(item, result);
+            case Resolution.Unchanged(WriteResult result) -> {
+                getQueue(item.request()).updateExpectedRecordBytes(item, mergedBytes);
+                completeItem(item, result);
+            }
             // No record precedes the second attempt, so it fails only on a ShadowLeader, whose store follows another
             // log.
             case Resolution.SourceRequired _
@@ -363,9 +367,9 @@ public final class Sequencer {
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.proposeDocument(record, recordBytes, cost);
                 // An attribute update has a small record, but resolving it may copy the source.
+                int copiedBytes = Math.max(mergedBytes, state.getSourceLength());
                 getQueue(item.request())
-                        .updateExpectedRecordBytes(
-                                item, Math.max(change.cost().weightedBytes(), state.getSourceLength()));
+                        .updateExpectedRecordBytes(item, Math.max(change.cost().weightedBytes(), copiedBytes));
                 completeItem(item, result);
             }
         }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The parallel step before the sequencer: parses writes, reads their documents, and resolves them. Thread-safe. */
 final class WritePreparer {
-    /** Small updates of large documents would otherwise take unbounded memory. */
+    /** Small updates of large documents would otherwise take unbounded memory and time. */
     private static final int MAX_LOADED_BYTES = 1 << 20;
 
     /**
@@ -38,7 +38,11 @@ final class WritePreparer {
         }
 
         int getLoadedBytes() {
-            return base.getSourceLength();
+            return Math.max(base.getSourceLength(), countMergedBytes());
+        }
+
+        int countMergedBytes() {
+            return write == null ? 0 : write.countMergedBytes(base);
         }
     }
 
@@ -72,6 +76,11 @@ final class WritePreparer {
                             ? other.cost().newPaths().stream()
                             : Stream.empty())
                     .toList();
+        }
+
+        /** Returns the {@link ParsedWrite#countMergedBytes} of the next operation. */
+        int countNextMergedBytes() {
+            return writes.element().countMergedBytes();
         }
 
         void skipNextWrite() {

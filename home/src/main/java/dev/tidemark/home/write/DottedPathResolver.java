@@ -35,8 +35,8 @@ final class DottedPathResolver {
     private DottedPathResolver() {}
 
     /** {@code merged} is the result of merging {@code patch} into {@code source} by literal keys. */
-    static byte[] resolvePaths(byte[] merged, byte[] source, byte[] patch, MappedPath rootPath) {
-        MergedMember root = MergedMember.createRoot(merged, source, patch);
+    static byte[] resolvePaths(byte[] merged, byte[] source, byte[] patch, MappedPath rootPath, int maxMemberCount) {
+        MergedMember root = MergedMember.createRoot(merged, source, patch, maxMemberCount);
         DottedPathResolver resolver = new DottedPathResolver();
         List<Cursor> cursors = new ArrayList<>();
         addChildCursors(root, false, cursors);

@@ -34,7 +34,7 @@ final class IndexRules {
             List.of("mapper_parsing_exception", Schema.STRICT_ERROR_TYPE);
 
     /** A script merges the source once per statement, and every other write waits for the threads of the sequencer. */
-    private static final long MAX_QUICK_REPEATED_BYTES = 256 << 10;
+    static final int MAX_QUICK_REPEATED_BYTES = 256 << 10;
 
     private final long indexId;
     private final WrittenPaths writtenPaths;
@@ -94,18 +94,16 @@ final class IndexRules {
         return validateMembers(id, source, source, null, checks);
     }
 
-    SourceMerger.Merged mergeSource(byte[] source, byte[] patch) {
-        return SourceMerger.mergeSource(source, patch, rootPath);
+    SourceMerger.Merged mergeSource(byte[] source, byte[] patch, int maxMemberCount) {
+        return SourceMerger.mergeSource(source, patch, rootPath, maxMemberCount);
     }
 
     /** Returns the result of {@code edit}, which is that of the body {@code updateBody}. See {@link SourceEdit#applyTo}. */
     SourceMerger.Merged applyEdit(SourceEdit edit, byte[] updateBody, byte[] source, SourceChecks checks) {
-        if (edit.countRepeatedBytes(source.length) <= MAX_QUICK_REPEATED_BYTES) {
-            return edit.applyTo(source, this);
-        }
-        return checks.runExpensiveEdit(
+        return checks.runEdit(
                 new SourceChecks.EditKey(rules, ByteBuffer.wrap(updateBody), ByteBuffer.wrap(source)),
-                () -> edit.applyTo(source, this));
+                edit.countRepeatedBytes(source.length) > MAX_QUICK_REPEATED_BYTES,
+                maxMemberCount -> edit.applyTo(source, this, maxMemberCount));
     }
 
     /** See {@link IncrementCheck#checkResult}. */

@@ -13,6 +13,16 @@ import tools.jackson.core.util.ByteArrayBuilder;
  * is split on demand, and keeps its bytes unless it is edited.
  */
 final class MergedMember {
+    /** Shared by the members of one tree. */
+    private static final class Budget {
+        int remainingMemberCount;
+
+        Budget(int memberCount) {
+            remainingMemberCount = memberCount;
+        }
+    }
+
+    private final Budget budget;
     private final Member member;
     private final @Nullable Member stored;
     private final @Nullable Member patched;
@@ -23,7 +33,17 @@ final class MergedMember {
     private boolean removed;
 
     /** {@code stored} and {@code patched} are the members that the same keys select in the old source and in the patch. */
-    private MergedMember(Member member, @Nullable Member stored, @Nullable Member patched, boolean inArray, int depth) {
+    private MergedMember(
+            Member member,
+            @Nullable Member stored,
+            @Nullable Member patched,
+            boolean inArray,
+            int depth,
+            Budget budget) {
+        if (--budget.remainingMemberCount < 0) {
+            throw new SourceChecks.DeferredException();
+        }
+        this.budget = budget;
         this.depth = depth;
         this.member = member;
         this.stored = stored;
@@ -32,9 +52,14 @@ final class MergedMember {
         value = member;
     }
 
-    static MergedMember createRoot(byte[] merged, byte[] source, byte[] patch) {
+    static MergedMember createRoot(byte[] merged, byte[] source, byte[] patch, int maxMemberCount) {
         return new MergedMember(
-                JsonMembers.wrapRoot(merged), JsonMembers.wrapRoot(source), JsonMembers.wrapRoot(patch), false, 0);
+                JsonMembers.wrapRoot(merged),
+                JsonMembers.wrapRoot(source),
+                JsonMembers.wrapRoot(patch),
+                false,
+                0,
+                new Budget(maxMemberCount));
     }
 
     String getName() {
@@ -101,13 +126,14 @@ final class MergedMember {
                             storedMembers.get(child.name()),
                             patchedMembers.get(child.name()),
                             inArray,
-                            depth + 1))
+                            depth + 1,
+                            budget))
                     .toList();
         } else if (children == null && isArray()) {
             children = JsonMembers.splitArray(value.json(), value.valueStart()).stream()
                     .map(element -> isInPatch()
-                            ? new MergedMember(element, null, element, true, depth + 1)
-                            : new MergedMember(element, element, null, true, depth + 1))
+                            ? new MergedMember(element, null, element, true, depth + 1, budget)
+                            : new MergedMember(element, element, null, true, depth + 1, budget))
                     .toList();
         }
         return children == null ? List.of() : children;

@@ -88,6 +88,17 @@ public final class ParsedWrite {
                 && !index.needsValidation(current, attributes.patch());
     }
 
+    /** Returns about how many bytes {@link #resolveWrite} merges for {@code current}, unless it defers them. A record does not show that work. */
+    public int countMergedBytes(DocumentState current) {
+        if (update == null || isResolvableFromPatch(current)) {
+            return 0;
+        }
+        byte[] upsert = update.scriptedUpsert() ? update.upsert() : null;
+        int sourceLength = Math.max(current.getSourceLength(), upsert == null ? 0 : upsert.length);
+        return sourceLength
+                + Math.clamp(update.edit().countRepeatedBytes(sourceLength), 0, IndexRules.MAX_QUICK_REPEATED_BYTES);
+    }
+
     /** Returns what this write does to a document in state {@code current}. A pure function. */
     public Resolution resolveWrite(DocumentState current) {
         if (current.lacksSource() && needsSource(current)) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,11 @@ public final class SourceChecks {
     private static final long MIN_QUICK_STEP_COUNT = 100_000;
     private static final long MAX_QUICK_STEP_COUNT = 8_000_000;
     private static final long QUICK_STEPS_PER_BYTE = 256;
+    private static final int MAX_QUICK_MEMBER_COUNT = 16_384;
 
     /** A check needs more steps than a thread of the sequencer may spend. */
     public static final class DeferredException extends RuntimeException {
-        private DeferredException() {
+        DeferredException() {
             super(null, null, false, false);
         }
     }
@@ -67,13 +69,20 @@ public final class SourceChecks {
         return AnalysisBudget.callWithin(stepCount, DeferredException::new, check);
     }
 
-    /** As {@link #runCheck}, for an {@code edit} that no thread of the sequencer may run. */
-    SourceMerger.Merged runExpensiveEdit(EditKey key, Supplier<SourceMerger.Merged> edit) {
-        SourceMerger.Merged merged = findResult(editResults, key, edit);
-        if (merged == null) {
+    /**
+     * As {@link #runCheck}. {@code edit} takes the {@code maxMemberCount} of {@link SourceEdit#applyTo}.
+     *
+     * @param expensive whether the edit is known to take too long for a thread of the sequencer
+     */
+    SourceMerger.Merged runEdit(EditKey key, boolean expensive, IntFunction<SourceMerger.Merged> edit) {
+        SourceMerger.Merged merged = findResult(editResults, key, () -> edit.apply(Integer.MAX_VALUE));
+        if (merged != null) {
+            return merged;
+        }
+        if (expensive) {
             throw new DeferredException();
         }
-        return merged;
+        return edit.apply(MAX_QUICK_MEMBER_COUNT);
     }
 
     /** Returns or throws the recorded result of {@code task}, or returns null if there is none. */

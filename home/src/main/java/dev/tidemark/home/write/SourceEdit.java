@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What an update does to a source. */
 sealed interface SourceEdit permits SourceEdit.PartialDocument, UpdateScript {
-    /** Returns the edited source, which is not validated yet, or throws status 400. */
-    SourceMerger.Merged applyTo(byte[] source, IndexRules index);
+    /** Returns the edited source, which is not validated yet, or throws status 400. {@code maxMemberCount} limits each {@link SourceMerger#mergeSource}. */
+    SourceMerger.Merged applyTo(byte[] source, IndexRules index, int maxMemberCount);
 
     /** Returns a JSON object with the values that the request supplies, and with none that depends on the stored source. */
     byte[] buildSuppliedValues();
@@ -25,8 +25,8 @@ sealed interface SourceEdit permits SourceEdit.PartialDocument, UpdateScript {
     /** The {@code doc} of an update. */
     record PartialDocument(byte[] patch) implements SourceEdit {
         @Override
-        public SourceMerger.Merged applyTo(byte[] source, IndexRules index) {
-            return index.mergeSource(source, patch);
+        public SourceMerger.Merged applyTo(byte[] source, IndexRules index, int maxMemberCount) {
+            return index.mergeSource(source, patch, maxMemberCount);
         }
 
         @Override

@@ -32,13 +32,17 @@ final class SourceMerger {
         output = new ByteArrayBuilder(capacity);
     }
 
-    /** {@code source} and {@code patch} must be well-formed JSON objects without duplicate keys. */
-    static Merged mergeSource(byte[] source, byte[] patch, MappedPath rootPath) {
+    /**
+     * {@code source} and {@code patch} must be well-formed JSON objects without duplicate keys. Throws a {@link SourceChecks.DeferredException}
+     * if their dotted keys need a tree of over {@code maxMemberCount} members.
+     */
+    static Merged mergeSource(byte[] source, byte[] patch, MappedPath rootPath, int maxMemberCount) {
         SourceMerger merger = new SourceMerger(source.length + patch.length);
         merger.mergeObject(source, 0, source.length, patch, 0, rootPath);
         byte[] merged = merger.output.toByteArray();
-        byte[] resolved =
-                merger.hasDottedKey ? DottedPathResolver.resolvePaths(merged, source, patch, rootPath) : merged;
+        byte[] resolved = merger.hasDottedKey
+                ? DottedPathResolver.resolvePaths(merged, source, patch, rootPath, maxMemberCount)
+                : merged;
         if (Arrays.equals(resolved, merged)) {
             return new Merged(merged, merger.changed, merger.nested);
         }

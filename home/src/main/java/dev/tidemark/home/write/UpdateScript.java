@@ -57,16 +57,17 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
 
     /** As in OpenSearch, the result always counts as changed. */
     @Override
-    public SourceMerger.Merged applyTo(byte[] source, IndexRules index) {
+    public SourceMerger.Merged applyTo(byte[] source, IndexRules index, int maxMemberCount) {
         byte[] result = source;
         for (Statement statement : statements) {
             byte[] value = statement.computeLiteral(findMember(result, statement), index);
             if (value[0] == '{') {
                 // An assignment replaces a stored object, into which a partial document would merge.
-                result = index.mergeSource(result, statement.createPatch(NULL_LITERAL))
+                result = index.mergeSource(result, statement.createPatch(NULL_LITERAL), maxMemberCount)
                         .source();
             }
-            result = index.mergeSource(result, statement.createPatch(value)).source();
+            result = index.mergeSource(result, statement.createPatch(value), maxMemberCount)
+                    .source();
             if (index.exceedsMaxLength(result)) {
                 // Validation rejects this result, and further statements could multiply its size.
                 break;

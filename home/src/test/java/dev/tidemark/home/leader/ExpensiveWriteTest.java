@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes whose analysis or errors are large. */
 class ExpensiveWriteTest {
@@ -61,6 +63,42 @@ class ExpensiveWriteTest {
         home.write(Writes.createUpdate("large", "{'doc':{'views':100}}"));
         assertThat(home.awaitResponse(slow).results().getFirst().error()).isNull();
         assertThat(home.getLastSource()).startsWith("{'views':132,");
+    }
+
+    @Test
+    void defersAMergeOfDottedKeysAmongManyMembers() {
+        home.createIndex(Writes.INDEX_NAME, "{}");
+        home.write(Writes.createIndexWrite("a", "{'sizes.count':0,'sizes':[" + "{'s':0},".repeat(10_000) + "{}]}"));
+        home.deferredCheckDelay = Duration.ofSeconds(2);
+        var slow = home.send(new WriteRequest(List.of(Writes.createUpdate("a", "{'doc':{'sizes.count':1}}"))));
+        home.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(slow).isNotDone();
+        home.awaitResponse(slow);
+        assertThat(home.getLastSource()).startsWith("{'sizes.count':1,");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300000, 0", "3000, 32"})
+    void savesOtherWritesBetweenExpensiveUpdatesWithSmallRecords(int textLength, int statementCount) {
+        home.createIndex(Writes.INDEX_NAME, "{}");
+        home.write(Writes.createIndexWrite("a", "{'stats':{'views':0},'text':'" + "a".repeat(textLength) + "'}"));
+        WriteOperation update = Writes.createUpdate(
+                "a",
+                statementCount == 0
+                        ? "{'doc':{'stats':{'views':0}}}"
+                        : "{'script':'" + "ctx._source.stats.views++;".repeat(statementCount) + "'}");
+        var bulk = home.send(new WriteRequest(Collections.nCopies(300, update)));
+        home.simulation.runFor(Duration.ofNanos(100_000));
+
+        long otherSeqNo = home.write(Writes.createUpdate("a", "{'doc':{'state':'sold'}}"))
+                .getFirst()
+                .seqNo();
+
+        assertThat(home.awaitResponse(bulk).results())
+                .allMatch(result -> result.error() == null)
+                .filteredOn(result -> result.seqNo() < otherSeqNo)
+                .hasSizeLessThan(40);
     }
 
     @Test

@@ -263,7 +263,7 @@ class DottedPathResolverTest {
     }
 
     private static SourceMerger.Merged mergeSource(String source, String patch) {
-        return SourceMerger.mergeSource(source.getBytes(UTF_8), patch.getBytes(UTF_8), ROOT_PATH);
+        return SourceMerger.mergeSource(source.getBytes(UTF_8), patch.getBytes(UTF_8), ROOT_PATH, Integer.MAX_VALUE);
     }
 
     private static Schema createSchema(String properties) {

@@ -36,8 +36,8 @@ class SourceMergerTest {
             { }                        | { }             | { }                           | false
             """)
     void keepsLiteralsAndOrder(String source, String patch, String expected, boolean changed) {
-        SourceMerger.Merged merged =
-                SourceMerger.mergeSource(source.getBytes(UTF_8), patch.getBytes(UTF_8), MappedPath.UNMAPPED);
+        SourceMerger.Merged merged = SourceMerger.mergeSource(
+                source.getBytes(UTF_8), patch.getBytes(UTF_8), MappedPath.UNMAPPED, Integer.MAX_VALUE);
 
         assertThat(new String(merged.source(), UTF_8)).isEqualTo(expected);
         assertThat(merged.changed()).isEqualTo(changed);
@@ -53,7 +53,8 @@ class SourceMergerTest {
         SourceMerger.Merged merged = SourceMerger.mergeSource(
                 (indented ? " " + source.toPrettyString() : source.toString()).getBytes(UTF_8),
                 (indented ? patch.toPrettyString() : patch.toString()).getBytes(UTF_8),
-                MappedPath.UNMAPPED);
+                MappedPath.UNMAPPED,
+                Integer.MAX_VALUE);
 
         assertThat(Json.MAPPER.readTree(merged.source())).hasToString(expected.toString());
         assertThat(merged.changed()).isEqualTo(!expected.equals(source));
