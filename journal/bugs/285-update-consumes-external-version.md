@@ -20,4 +20,4 @@ An independent model tester of writes showed the same 409 after an upgrade: 0.3.
 **Fix, in part.** A delete now passes at a version equal to `_version`, if the document was last written before cluster version 0.5. `WriteRulesTest.trustsNoExternalVersionFromBeforeTheUpgrade` shows it.
 
 **What remains, and why.** After two or more updates under 0.3.0, the stored state equals that of a document at a higher database version, whose outdated delete must be refused. The data to tell them apart was never stored. The same 409
-meets the next index operation, and a document that was updated again after the upgrade. An unversioned delete works. To repair an index, load the database into a new one.
+meets the next index operation, and a document that was updated again after the upgrade. An unversioned delete works. To repair an index, load the database into a new one. The script `upgrade_earlier_updates_block_versioned_delete` shows it, and is expected to fail.
