@@ -43,9 +43,6 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private static final long CLOSE_TIMEOUT_SECONDS = 10;
     private static final Duration DISK_USAGE_INTERVAL = Duration.ofSeconds(5);
 
-    /** Applies to refreshes, merges and scans while there are no searches. */
-    private static final Duration WRITER_VERIFICATION_INTERVAL = Duration.ofSeconds(1);
-
     /** On a saturated machine, the replicas start beside the warm-up. */
     private static final Duration MAX_WARM_UP_WAIT = Duration.ofSeconds(3);
 
@@ -58,9 +55,6 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private final ReplicaVerifyService verifyService;
     private final ShardSearchService searchService;
 
-    private final long verificationIntervalNanos;
-    private volatile long lastExpiryNanos = System.nanoTime();
-
     /** No free space until the first measurement. */
     private volatile DiskUsage diskUsage = new DiskUsage(0, 0, 0);
 
@@ -70,14 +64,12 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
         storage = new LuceneNodeStorage(directory, metrics, context.getHeapBudget());
         storage.setTaskRunner(scheduler);
-        context.loop().schedulePeriodically(WRITER_VERIFICATION_INTERVAL, storage::expireVerifiedBlocks);
+        storage.setVerificationInterval(context.settings().get(IndexSettings.BLOCK_VERIFICATION_INTERVAL));
+        scheduler.setQuantumListener(storage::expireOldVerifications);
         context.loop()
                 .schedulePeriodically(
                         PageLoader.SAMPLING_INTERVAL,
                         () -> PageLoader.observeDiskReads(KernelStatistics.readDiskReadBytes()));
-        verificationIntervalNanos = context.settings()
-                .get(IndexSettings.BLOCK_VERIFICATION_INTERVAL)
-                .toNanos();
         RelayChannelClient channel = RelayChannelClient.start(context);
         NodeServices services = new NodeServices(
                 context, storage, channel, new BackfillClient(context)::fetchFromHome, scheduler, metrics);
@@ -142,11 +134,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
 
     @Override
     public Optional<ShardView> acquireView(ShardId shard, long seqNo) {
-        long nowNanos = System.nanoTime();
-        if (nowNanos - lastExpiryNanos >= verificationIntervalNanos) {
-            storage.expireVerifiedBlocks();
-            lastExpiryNanos = nowNanos;
-        }
+        storage.expireOldVerifications();
         return replicas.acquireSearchableTick(shard, seqNo)
                 .map(tick -> new SnapshotView(
                         shard,
@@ -165,6 +153,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
 
     @Override
     public ShardView copyViewToDisk(ShardView view) throws IOException {
+        storage.expireOldVerifications();
         return ((SnapshotView) view).copyToDisk(storage);
     }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
@@ -41,6 +42,7 @@ final class NestedWriter implements Consumer<IndexableField> {
 
     private final NestedMapping nested;
     private final Consumer<IndexableField> document;
+    private final LongConsumer heapMeter = DocumentHeap.getMeter();
     private final Output valueBytes = new Output();
     private final Output objectBytes = new Output();
     private final Output fieldBytes = new Output();
@@ -62,6 +64,7 @@ final class NestedWriter implements Consumer<IndexableField> {
     public void accept(IndexableField value) {
         int ordinal = nested.findOrdinal(value.name());
         if (ordinal >= 0) {
+            heapMeter.accept(DocumentHeap.FIELD_BYTES);
             valuesByOrdinal.computeIfAbsent(ordinal, _ -> new ArrayList<>(1)).add(value);
         }
     }
@@ -169,6 +172,8 @@ final class NestedWriter implements Consumer<IndexableField> {
         }
 
         void addToken(BytesRef term, int positionIncrement) throws IOException {
+            // The term is in its field, in the object's bytes and in the document's.
+            heapMeter.accept(3L * term.length);
             position += positionIncrement;
             boolean isFirstToken = distinctTerms.isEmpty();
             if (distinctTerms.add(term)) {

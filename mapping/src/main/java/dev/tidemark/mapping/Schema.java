@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
@@ -199,20 +200,25 @@ public final class Schema {
                     put.id(),
                     put.source(),
                     limitsSteps ? DocumentLimits.computeMaxSavedSteps(put.source()) : Long.MAX_VALUE);
-            Consumer<IndexableField> collector = document::add;
+            LongConsumer heapMeter = DocumentHeap.getMeter();
+            Consumer<IndexableField> meteredList = field -> {
+                heapMeter.accept(DocumentHeap.FIELD_BYTES);
+                document.add(field);
+            };
+            Consumer<IndexableField> collector = meteredList;
             if (!omittedNames.isEmpty()) {
                 onOmittedField.accept(DocumentLimits.createOmissionError(omittedNames));
-                collector = createCollector(document, omittedNames);
+                collector = createCollector(meteredList, omittedNames);
             }
             SourceParser.parseSource(root, put.id(), put.source(), Integer.MAX_VALUE, collector, onOmittedField);
             return document;
         });
     }
 
-    private static FieldCounter createCollector(List<IndexableField> values, Set<String> omittedNames) {
+    private static FieldCounter createCollector(Consumer<IndexableField> target, Set<String> omittedNames) {
         return field -> {
             if (!omittedNames.contains(field.name())) {
-                values.add(field);
+                target.accept(field);
             }
         };
     }
@@ -331,7 +337,7 @@ public final class Schema {
     }
 
     /** Includes the fields in {@code nested} objects. */
-    Collection<FieldMapping> getAllFields() {
+    public Collection<FieldMapping> getAllFields() {
         return allFieldsByName.values();
     }
 

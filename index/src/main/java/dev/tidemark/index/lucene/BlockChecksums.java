@@ -28,12 +28,14 @@ public final class BlockChecksums {
 
     private final IndexInput file;
     private final AtomicInteger epoch;
+    private final boolean mayHoldSources;
     private final int[] checksums;
     private final int[] verifiedEpochs;
     private final PageLoader pageLoader;
 
-    /** Reads all of {@code file}, which must be a {@link RandomAccessInput}, and checks it against its footer. */
-    BlockChecksums(IndexInput file, AtomicInteger epoch) throws IOException {
+    /** Reads all of {@code file}, which must be a {@link RandomAccessInput}, and checks it against its footer. Only a file that {@code mayHoldSources} obeys {@link #readUnverified}. */
+    BlockChecksums(IndexInput file, AtomicInteger epoch, boolean mayHoldSources) throws IOException {
+        this.mayHoldSources = mayHoldSources;
         this.file = file;
         this.epoch = epoch;
         long expectedChecksum = CodecUtil.retrieveChecksum(file.clone());
@@ -55,7 +57,7 @@ public final class BlockChecksums {
         }
     }
 
-    /** Runs {@code read} on this thread without block checksums. It must verify everything that it reads itself. */
+    /** Runs {@code read} on this thread without the block checksums of a segment's own files. It must verify all that it reads from those. */
     public static <T> T readUnverified(ScopedValue.CallableOp<T, IOException> read) throws IOException {
         return ScopedValue.where(UNVERIFIED, true).call(read);
     }
@@ -87,7 +89,7 @@ public final class BlockChecksums {
         int endBlock = getEndBlock(offset + length);
         int startBlock = Math.clamp(offset >> BLOCK_SHIFT, 0, endBlock);
         pageLoader.loadBlocks(startBlock, endBlock, currentEpoch);
-        if (UNVERIFIED.isBound()) {
+        if (mayHoldSources && UNVERIFIED.isBound()) {
             return;
         }
         for (int block = startBlock; block < endBlock; block++) {

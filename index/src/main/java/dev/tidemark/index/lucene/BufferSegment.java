@@ -8,6 +8,7 @@ import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.updates.IndexedUpdate;
 import dev.tidemark.index.updates.UpdateTables;
+import dev.tidemark.mapping.DocumentHeap;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StepLimitException;
 import dev.tidemark.mapping.StoredDocuments;
@@ -19,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
@@ -61,12 +63,17 @@ final class BufferSegment extends MutableSegment {
     /**
      * Adds a document whose id has no live document. One that cannot be indexed is stored unindexed (I2). {@code onUnindexed} also
      * receives the reason for which a single field is omitted. With {@code limitsSteps}, it may throw a {@link StepLimitException}.
+     * {@code heapMeter} is that of {@link DocumentHeap}.
      */
     void addDocument(
-            DocumentRecord.Put put, boolean limitsSteps, BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed)
+            DocumentRecord.Put put,
+            boolean limitsSteps,
+            LongConsumer heapMeter,
+            BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed)
             throws IOException {
         try {
-            indexDocumentWithRetry(put, limitsSteps).ifPresent(violation -> onUnindexed.accept(put, violation));
+            indexDocumentWithRetry(put, limitsSteps, heapMeter)
+                    .ifPresent(violation -> onUnindexed.accept(put, violation));
         } catch (StepLimitException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -82,12 +89,13 @@ final class BufferSegment extends MutableSegment {
      * Whether an analysis overflows the stack depends on the JIT compiler, so it must not decide what a replica indexes. An overflow
      * can also leave this thread's token stream open, which Lucene reports as an {@link IllegalStateException} at its next use.
      */
-    private Optional<ApiException> indexDocumentWithRetry(DocumentRecord.Put put, boolean limitsSteps)
-            throws IOException {
+    private Optional<ApiException> indexDocumentWithRetry(
+            DocumentRecord.Put put, boolean limitsSteps, LongConsumer heapMeter) throws IOException {
         try {
-            return indexDocument(put, limitsSteps);
+            return indexDocument(put, limitsSteps, heapMeter);
         } catch (StackOverflowError | IllegalStateException _) {
-            FutureTask<Optional<ApiException>> retry = new FutureTask<>(() -> indexDocument(put, limitsSteps));
+            FutureTask<Optional<ApiException>> retry =
+                    new FutureTask<>(() -> indexDocument(put, limitsSteps, heapMeter));
             // An interrupt must not end the wait while the other thread changes the segment.
             CompletableFuture.runAsync(
                             retry, Thread.ofPlatform().name("index-large-stack").stackSize(RETRY_STACK_BYTES)::start)
@@ -103,13 +111,16 @@ final class BufferSegment extends MutableSegment {
     }
 
     /** Returns the first reason for which a field is omitted. */
-    private Optional<ApiException> indexDocument(DocumentRecord.Put put, boolean limitsSteps) throws IOException {
+    private Optional<ApiException> indexDocument(DocumentRecord.Put put, boolean limitsSteps, LongConsumer heapMeter)
+            throws IOException {
         AtomicReference<ApiException> firstViolation = new AtomicReference<>();
-        return schema.getLimits().callUnlimited(() -> {
-            addFields(schema.createDocument(
-                    put, limitsSteps, violation -> firstViolation.compareAndSet(null, violation)));
-            return Optional.ofNullable(firstViolation.get());
-        });
+        return DocumentHeap.callMetered(
+                heapMeter,
+                () -> schema.getLimits().callUnlimited(() -> {
+                    addFields(schema.createDocument(
+                            put, limitsSteps, violation -> firstViolation.compareAndSet(null, violation)));
+                    return Optional.ofNullable(firstViolation.get());
+                }));
     }
 
     long getAllocatedBytes() {

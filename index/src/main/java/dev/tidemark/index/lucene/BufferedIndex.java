@@ -81,15 +81,15 @@ final class BufferedIndex {
         resetSegments();
     }
 
-    /** Waits for the previous flush if the buffer exceeds {@code maxBufferBytes} before that has ended. */
+    /** Waits for the previous flush if the buffer exceeds {@code maxBufferBytes} before that has ended, and for its own if it is {@linkplain OversizedBuffers oversized}. */
     void applyRecord(DocumentRecord record, ShardWriter.Mode mode, boolean limitsSteps, long maxBufferBytes)
             throws IOException {
         CpuScheduler.yieldCpu();
         Location location = mode == ShardWriter.Mode.BACKFILL_ABSENT ? null : findDocument(record.id());
         if (!(record instanceof DocumentRecord.Update update)) {
-            replaceDocument(location, record, limitsSteps);
+            replaceDocument(location, record, limitsSteps, maxBufferBytes);
         } else if (location != null && readContentSeqNo(location) == update.contentSeqNo()) {
-            applyUpdate(location, update, limitsSteps);
+            applyUpdate(location, update, limitsSteps, maxBufferBytes);
         } else if (mode != ShardWriter.Mode.BACKFILL_PENDING) {
             throw new MissingContentException(
                     update, location == null ? null : Long.valueOf(readContentSeqNo(location)), services.getShard());
@@ -100,23 +100,36 @@ final class BufferedIndex {
         if (++unpublishedRecordCount >= MAX_UNPUBLISHED_RECORD_COUNT) {
             publishStates(maxBufferBytes);
         }
-        if (vocabularies.getAllocatedBytes() > maxBufferBytes / (buffer.isSearchable() ? 2 : 1)) {
-            discardVocabularies();
-        }
     }
 
-    private void replaceDocument(@Nullable Location location, DocumentRecord record, boolean limitsSteps)
+    private void replaceDocument(
+            @Nullable Location location, DocumentRecord record, boolean limitsSteps, long maxBufferBytes)
             throws IOException {
         if (location != null) {
             location.segment().markDeleted(location.docId());
         }
         if (record instanceof DocumentRecord.Put put) {
-            buffer.addDocument(put, limitsSteps, services::reportUnindexed);
+            addDocument(put, limitsSteps, maxBufferBytes);
+        }
+    }
+
+    private void addDocument(DocumentRecord.Put put, boolean limitsSteps, long maxBufferBytes) throws IOException {
+        try (OversizedBuffers.Meter meter = services.getOversizedBuffers().openMeter(buffer, maxBufferBytes)) {
+            buffer.addDocument(put, limitsSteps, meter, services::reportUnindexed);
+            // This precedes any flush, whose next buffer would keep the vocabularies.
+            if (vocabularies.getAllocatedBytes() > maxBufferBytes / (buffer.isSearchable() ? 2 : 1)) {
+                discardVocabularies();
+            }
+            if (meter.isBufferOversized()) {
+                startFlush(buffer.isSearchable());
+                awaitFlush();
+            }
         }
     }
 
     /** Indexes the patched source if the update changes anything but attributes' values, so home's rule cannot make a replica wrong. */
-    private void applyUpdate(Location location, DocumentRecord.Update update, boolean limitsSteps) throws IOException {
+    private void applyUpdate(Location location, DocumentRecord.Update update, boolean limitsSteps, long maxBufferBytes)
+            throws IOException {
         IndexedUpdate indexed = IndexedUpdate.encodeUpdate(update, schema.getAttributeFields());
         if (indexed != null && location.segment().tryApplyUpdate(location.docId(), indexed)) {
             return;
@@ -131,7 +144,7 @@ final class BufferedIndex {
         byte[] source = new StoredDocuments(readable.segment().openBaseReader())
                 .readPut(readable.docId(), update.indexId())
                 .source();
-        replaceDocument(readable, update.applyTo(source), limitsSteps);
+        replaceDocument(readable, update.applyTo(source), limitsSteps, maxBufferBytes);
     }
 
     private @Nullable Location findDocument(String id) throws IOException {

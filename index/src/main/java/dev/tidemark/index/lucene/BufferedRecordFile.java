@@ -70,7 +70,8 @@ final class BufferedRecordFile {
     /** Verifies the checksum of the whole file before it passes any record to {@code consumer}. */
     static void readRecords(Directory directory, long indexId, IOConsumer<DocumentRecord.Put> consumer)
             throws IOException {
-        try (IndexInput input = directory.openInput(NAME, IOContext.READONCE)) {
+        // The records are read for seconds after that check, so they need the block checksums, which READONCE omits.
+        try (IndexInput input = directory.openInput(NAME, IOContext.DEFAULT)) {
             CodecUtil.checksumEntireFile(input);
             int formatVersion = CodecUtil.checkHeader(input, FORMAT_NAME, PLAIN_VERSION, UPDATES_VERSION);
             for (int remainingCount = input.readVInt(); remainingCount > 0; remainingCount--) {

@@ -18,6 +18,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -46,6 +47,8 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final MappingBudget mappingBudget;
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes;
+    private final OversizedBuffers oversizedLiveBuffers;
+    private final OversizedBuffers oversizedBackfillBuffers;
 
     private final AtomicInteger backfillCount = new AtomicInteger();
     private final AtomicInteger verificationEpoch = new AtomicInteger();
@@ -53,6 +56,8 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final FlushSchedule.RunningFlushes runningFlushes = new FlushSchedule.RunningFlushes();
     private final List<DerivedIndex.Factory<?>> derivedIndexFactories = new CopyOnWriteArrayList<>();
 
+    private volatile long verificationIntervalNanos = Long.MAX_VALUE;
+    private volatile long lastExpiryNanos = System.nanoTime();
     private volatile BackfillLimits backfillLimits;
     private volatile boolean writesNewFormats = true;
     private volatile TaskRunner taskRunner = (_, _, action) -> action.run();
@@ -88,6 +93,8 @@ public final class LuceneNodeStorage implements NodeStorage {
             long maxMappingCount) {
         mappingBudget = new MappingBudget(maxMappingCount);
         bufferBudgetBytes = heap.getBytes(Pool.LIVE_BUFFERS);
+        oversizedLiveBuffers = new OversizedBuffers(bufferBudgetBytes);
+        oversizedBackfillBuffers = new OversizedBuffers(heap.getBytes(Pool.BACKFILL_BUFFERS));
         backfillLimits = BackfillLimits.createLimits(
                 heap.getBytes(Pool.BACKFILL_BUFFERS), Runtime.getRuntime().availableProcessors());
         this.path = path;
@@ -179,6 +186,20 @@ public final class LuceneNodeStorage implements NodeStorage {
         verificationEpoch.incrementAndGet();
     }
 
+    /** Sets the time after which {@link #expireOldVerifications} takes effect. */
+    public void setVerificationInterval(Duration interval) {
+        verificationIntervalNanos = interval.toNanos();
+    }
+
+    /** Calls {@link #expireVerifiedBlocks} once per interval. It precedes every stretch of reads, since a timer could run after them. */
+    public void expireOldVerifications() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastExpiryNanos >= verificationIntervalNanos) {
+            expireVerifiedBlocks();
+            lastExpiryNanos = nowNanos;
+        }
+    }
+
     /** Sets the warmer of each segment that is flushed, merged, or opened from a commit. */
     public void setSegmentWarmer(SegmentWarmer segmentWarmer) {
         this.segmentWarmer = segmentWarmer;
@@ -217,6 +238,11 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     void warmSegments(ShardId shard, List<LeafReader> segments) {
         segmentWarmer.warmSegments(shard, segments);
+    }
+
+    /** Work that yields its core has permits of its own, so that live records never wait for it. */
+    OversizedBuffers getOversizedBuffers(boolean yielding) {
+        return yielding ? oversizedBackfillBuffers : oversizedLiveBuffers;
     }
 
     MappingBudget getMappingBudget() {
@@ -267,7 +293,12 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     private void distributeBufferBudget() {
         for (LuceneWriter writer : writers) {
-            writer.setBufferBytes(clampBufferBytes(bufferBudgetBytes / writers.size()));
+            writer.setBufferBytes(computeBufferBytes());
         }
+    }
+
+    /** Returns one writer's share of the heap for live buffers. */
+    synchronized long computeBufferBytes() {
+        return clampBufferBytes(bufferBudgetBytes / Math.max(1, writers.size()));
     }
 }

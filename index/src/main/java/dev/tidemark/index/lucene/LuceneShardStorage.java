@@ -169,12 +169,31 @@ final class LuceneShardStorage implements ShardStorage {
     @Override
     public Snapshot openSnapshot(Commit commit) throws IOException {
         checkLayout(commit);
+        BufferSegment buffer = new BufferSegment(Schema.of(layout), new Vocabularies(), null);
+        try (OversizedBuffers.Meter meter = node.getOversizedBuffers(
+                        node.getTaskRunner().isBackground(shard))
+                .openMeter(buffer, node.computeBufferBytes())) {
+            LuceneSnapshot snapshot = readCommit(commit, buffer, meter);
+            if (!meter.isBufferOversized()) {
+                return snapshot;
+            }
+            // Release 0.4.0, or a peer with a larger heap, has committed these documents from memory.
+            try (snapshot) {
+                return node.copySnapshotToDisk(shard, layout, snapshot);
+            }
+        }
+    }
+
+    /** Indexes the documents that {@code commit} has not flushed in the empty {@code buffer}. */
+    private LuceneSnapshot readCommit(Commit commit, BufferSegment buffer, OversizedBuffers.Meter meter)
+            throws IOException {
         // The reader maps its files now, and needs the directory no longer.
         try (Directory directory = openCommitDirectory(commit.id())) {
-            BufferSegment buffer = new BufferSegment(Schema.of(layout), new Vocabularies(), null);
-            // The commit's state already names any document that cannot be indexed.
-            BufferedRecordFile.readRecords(
-                    directory, shard.indexId(), put -> buffer.addDocument(put, false, (_, _) -> {}));
+            BufferedRecordFile.readRecords(directory, shard.indexId(), put -> {
+                meter.beginDocument();
+                // The commit's state already names any document that cannot be indexed.
+                buffer.addDocument(put, false, meter, (_, _) -> {});
+            });
             DirectoryReader reader = node.getMappingBudget().reserveMappings(DirectoryReader.open(directory));
             UpdateFiles updateFiles =
                     new UpdateFiles(directory, _ -> node.getMappingBudget().reserveMapping());

@@ -452,6 +452,11 @@ final class LuceneWriter implements ShardWriter {
         }
 
         @Override
+        public OversizedBuffers getOversizedBuffers() {
+            return node.getOversizedBuffers(backfilling || node.getTaskRunner().isBackground(shard));
+        }
+
+        @Override
         public void requestMerges() {
             Thread.ofPlatform().name("index-merge-selection").daemon().start(() -> {
                 try {

@@ -166,24 +166,32 @@ final class SegmentLoader {
         }
 
         private void indexBatch(Batch batch) throws IOException {
+            for (DocumentRecord.Put put : batch.puts()) {
+                CpuScheduler.yieldCpu();
+                addDocument(put, batch);
+            }
+            if (buffer != null) {
+                // This packs the pending attribute updates.
+                buffer.publishState();
+            }
+        }
+
+        private void addDocument(DocumentRecord.Put put, Batch batch) throws IOException {
             BufferSegment target = buffer == null
                     ? new BufferSegment(batch.schema(), vocabularies, new SpillFile(writer.getDirectory()))
                     : buffer;
             buffer = target;
             target.setSchema(batch.schema());
-            for (DocumentRecord.Put put : batch.puts()) {
-                CpuScheduler.yieldCpu();
-                target.addDocument(put, batch.limitsSteps(), services::reportUnindexed);
+            try (OversizedBuffers.Meter meter =
+                    services.getOversizedBuffers().openMeter(target, batch.maxBufferBytes())) {
+                target.addDocument(put, batch.limitsSteps(), meter, services::reportUnindexed);
                 idHashes.add(put.id().hashCode());
-            }
-            // This packs the pending attribute updates.
-            target.publishState();
-            if (target.getAllocatedBytes() > batch.maxBufferBytes()) {
-                flushBuffer();
-            }
-            if (vocabularies.getAllocatedBytes() > batch.maxBufferBytes()) {
-                flushBuffer();
-                vocabularies = new Vocabularies();
+                if (vocabularies.getAllocatedBytes() > batch.maxBufferBytes()) {
+                    flushBuffer();
+                    vocabularies = new Vocabularies();
+                } else if (target.getAllocatedBytes() > batch.maxBufferBytes()) {
+                    flushBuffer();
+                }
             }
         }
 

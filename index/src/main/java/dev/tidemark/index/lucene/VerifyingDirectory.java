@@ -33,7 +33,9 @@ final class VerifyingDirectory extends FilterDirectory {
             if (context.hints().contains(ReadOnceHint.INSTANCE) || name.endsWith(".tmp")) {
                 return input;
             }
-            return new VerifyingInput(input, new BlockChecksums(input, epoch), 0);
+            boolean isSegmentFile =
+                    IndexFileNames.CODEC_FILE_PATTERN.matcher(name).matches();
+            return new VerifyingInput(input, new BlockChecksums(input, epoch, isSegmentFile), 0);
         } catch (IOException | RuntimeException | InternalError e) {
             IOUtils.closeWhileHandlingException(input);
             throw e;

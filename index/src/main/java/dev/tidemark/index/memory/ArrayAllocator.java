@@ -1,5 +1,6 @@
 package dev.tidemark.index.memory;
 
+import dev.tidemark.mapping.DocumentHeap;
 import java.util.Arrays;
 
 /**
@@ -27,13 +28,15 @@ final class ArrayAllocator {
         return length <= array.length ? array : Arrays.copyOf(array, reserveLength(array.length, length, Long.BYTES));
     }
 
+    /** Precedes an allocation. It waits if the node has no heap for it. */
     void addBytes(long byteCount) {
+        DocumentHeap.getMeter().accept(byteCount);
         allocatedBytes += byteCount;
     }
 
     private int reserveLength(int oldLength, int minimumLength, int elementBytes) {
         int length = Math.addExact(minimumLength, minimumLength / 2 + 8);
-        allocatedBytes += (long) (length - oldLength) * elementBytes;
+        addBytes((long) (length - oldLength) * elementBytes);
         return length;
     }
 }

@@ -97,8 +97,8 @@ final class TermTable {
     }
 
     private void growSlots() {
-        long[] grown = new long[slots.length * 2];
         allocator.addBytes((long) slots.length * Long.BYTES);
+        long[] grown = new long[slots.length * 2];
         for (int oldSlot = 0; oldSlot < slots.length; oldSlot += 2) {
             if (slots[oldSlot + 1] != 0) {
                 int tail = (int) slots[oldSlot + 1];

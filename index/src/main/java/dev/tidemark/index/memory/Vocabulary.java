@@ -109,8 +109,8 @@ final class Vocabulary {
     }
 
     private void growSlots() {
-        long[] grown = new long[slots.length * 2];
         allocator.addBytes((long) slots.length * Long.BYTES);
+        long[] grown = new long[slots.length * 2];
         for (int slot = 0; slot < slots.length; slot += 2) {
             if (slots[slot] != 0) {
                 storeSlot(slots[slot], slots[slot + 1], grown);

@@ -96,6 +96,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
 
     private volatile Set<ShardId> backgroundShards = Set.of();
 
+    private volatile Runnable quantumListener = () -> {};
     private final StarvationTimer starvationTimer = new StarvationTimer();
 
     /** Whether searches were delayed for over a tenth of the last {@link #SAMPLE_INTERVAL}. */
@@ -151,6 +152,11 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         if (task != null && System.nanoTime() - task.quantumEndNanos >= 0) {
             task.endQuantum();
         }
+    }
+
+    /** Runs {@code listener}, which must not block, on each task's thread at its start and before each further quantum. */
+    public void setQuantumListener(Runnable listener) {
+        quantumListener = listener;
     }
 
     public ReadQueue getReadQueue() {
@@ -249,6 +255,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         if (task.workClass.isYielding()) {
             task.endQuantum();
         }
+        quantumListener.run();
         return task;
     }
 
@@ -349,6 +356,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 quantumNanos = shareCore();
             }
             quantumEndNanos = System.nanoTime() + quantumNanos;
+            quantumListener.run();
         }
 
         @Override

@@ -42,6 +42,7 @@ class BufferSegmentTest {
         segment.addDocument(
                 new DocumentRecord.Put(1, 1, "id", 1, source.replace('\'', '"').getBytes(UTF_8)),
                 false,
+                _ -> {},
                 (_, error) -> reportedErrors.add(error));
 
         assertThat(segment.openBaseReader().docFreq(new Term("title", "coat"))).isOne();

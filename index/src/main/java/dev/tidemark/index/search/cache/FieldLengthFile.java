@@ -63,7 +63,7 @@ public final class FieldLengthFile implements Closeable {
         if (!info.files().contains(getFileName(info))) {
             return fields;
         }
-        try (IndexInput input = info.dir.openInput(getFileName(info), IOContext.READONCE)) {
+        try (IndexInput input = info.dir.openInput(getFileName(info), IOContext.DEFAULT)) {
             CodecUtil.checksumEntireFile(input);
             CodecUtil.checkIndexHeader(input, FORMAT_NAME, VERSION, VERSION, info.getId(), "");
             int[] lengths = new int[info.maxDoc()];
