@@ -1,14 +1,19 @@
 package dev.tidemark.mapping;
 
 import java.io.Reader;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.FilteringTokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
+import org.jspecify.annotations.Nullable;
 
 /** A custom analyzer or normalizer: character filters, a tokenizer and token filters. */
 final class AnalysisChain extends Analyzer {
@@ -55,6 +60,9 @@ final class AnalysisChain extends Analyzer {
 
     /** The token filters that also apply to a keyword, a prefix or a fuzzy term, which must stay one token. */
     private final List<Filter<TokenStream>> normalizingFilters;
+
+    /** The result of {@link #countGraphFilters}, once it is known. */
+    private volatile int graphFilterCount = -1;
 
     AnalysisChain(
             List<Filter<Reader>> characterFilters,
@@ -133,6 +141,36 @@ final class AnalysisChain extends Analyzer {
             product *= filter.maxExpansion();
         }
         return product;
+    }
+
+    /** See {@link TokenGraphs#openCompleteGraph}. */
+    @Nullable
+    TokenStream openCompleteGraph(String fieldName, String text) {
+        int filterCount = graphFilterCount;
+        if (filterCount < 0) {
+            filterCount = countGraphFilters();
+            graphFilterCount = filterCount;
+        }
+        if (filterCount == 0) {
+            return null;
+        }
+        Tokenizer tokenizer = tokenizerFactory.get();
+        tokenizer.setReader(initReader(fieldName, new StringReader(text)));
+        return applyFilters(tokenFilters.subList(0, filterCount), tokenizer);
+    }
+
+    /** Returns the number of token filters before the first that removes tokens from a graph, or 0 if none does. */
+    private int countGraphFilters() {
+        TokenStream output = tokenizerFactory.get();
+        boolean hasGraph = false;
+        for (int index = 0; index < tokenFilters.size(); index++) {
+            output = tokenFilters.get(index).operator().apply(output);
+            if (hasGraph && output instanceof FilteringTokenFilter) {
+                return index;
+            }
+            hasGraph |= output instanceof SynonymGraphFilter || output instanceof WordDelimiterGraphFilter;
+        }
+        return 0;
     }
 
     @Override

@@ -136,6 +136,14 @@ final class CalendarFormat implements DateFormat.Alternative {
             if ((zone == null && zoneRequired) || findLostLetter(fields, time) != null) {
                 return null;
             }
+            if (roundUp
+                    && zone == null
+                    && time.toLocalTime().get(ChronoField.MILLI_OF_DAY)
+                            == ChronoField.MILLI_OF_DAY.range().getMaximum()) {
+                return DateFormat.computeEndOfDay(time.toLocalDate(), defaultZone)
+                        .toInstant()
+                        .toEpochMilli();
+            }
             // If a local time occurs twice in defaultZone, OpenSearch prefers the offset 0 to the earlier occurrence.
             ZonedDateTime zonedTime =
                     zone == null ? ZonedDateTime.ofLocal(time, defaultZone, ZoneOffset.UTC) : time.atZone(zone);

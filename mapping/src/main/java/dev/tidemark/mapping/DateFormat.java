@@ -3,8 +3,11 @@ package dev.tidemark.mapping;
 import dev.tidemark.core.catalog.Layout;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -138,5 +141,10 @@ public final class DateFormat {
             long millis = NumericType.LONG.parseNumber(text + "e" + millisExponent, RoundingMode.FLOOR);
             return roundUp && text.indexOf('.') < 0 ? millis + 999 : millis;
         }
+    }
+
+    /** Returns the last millisecond before the next day, also if the last hour of {@code date} repeats or is skipped. */
+    public static ZonedDateTime computeEndOfDay(LocalDate date, ZoneId zone) {
+        return date.plusDays(1).atStartOfDay(zone).minus(1, ChronoUnit.MILLIS);
     }
 }

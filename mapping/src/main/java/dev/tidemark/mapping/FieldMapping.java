@@ -32,6 +32,9 @@ public abstract sealed class FieldMapping implements Mapping
     /** The fields that also receive each value: the multi-fields, the {@code copy_to} targets and their multi-fields. */
     final List<FieldMapping> copyTargets = new ArrayList<>();
 
+    /** Set for a field of a {@code nested} object with {@code index: false}, which has terms in place of doc values. */
+    boolean emulatesDocValues;
+
     FieldMapping(String name, JsonObjectReader parameters, boolean supportsDocValues) {
         this.name = name;
         this.typeName = parameters.getString("type");
@@ -52,6 +55,11 @@ public abstract sealed class FieldMapping implements Mapping
     @Override
     public final String getName() {
         return name;
+    }
+
+    /** Returns whether a query of this field's terms has the constant score of a query of doc values. */
+    public final boolean emulatesDocValues() {
+        return emulatesDocValues;
     }
 
     public final String getTypeName() {

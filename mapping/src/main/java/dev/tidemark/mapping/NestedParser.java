@@ -138,6 +138,7 @@ final class NestedParser {
         JsonObjectReader reader = new JsonObjectReader(parameters, path, MappingParser.ERROR_TYPE);
         FieldMapping field = leafParser.apply(path, reader);
         reader.rejectUnreadKeys();
+        field.emulatesDocValues = field.isIndexed() && !declared.getBoolean("index", true);
         fieldCount++;
         return field;
     }

@@ -78,6 +78,11 @@ public sealed class NumericMapping extends FieldMapping permits RankFeatureMappi
         return scalingFactor > 0;
     }
 
+    /** Returns 0 unless this is a {@code scaled_float}. */
+    public double getScalingFactor() {
+        return scalingFactor;
+    }
+
     /** Rounds the finite value {@code encoded} as a {@code scaled_float} does. Other types return it unchanged. */
     public long roundToScale(long encoded) {
         return scalingFactor == 0

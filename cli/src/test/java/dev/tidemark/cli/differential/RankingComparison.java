@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Compares {@code rescore}, {@code script_score}, {@code rank_feature} and {@code scaled_float} on one seed, while attributes change in place. */
@@ -147,7 +148,7 @@ public final class RankingComparison {
                     random.pickOne(List.of("rank"), List.of("price", "rank"))));
         }
         // The systems order ties differently after an update, so every score of these searches is distinct.
-        return search.setAll(createObject(
+        search.setAll(createObject(
                 "query",
                 createObject(
                         "script_score",
@@ -173,6 +174,13 @@ public final class RankingComparison {
                                         random.maybe(50, 2.5),
                                         "score_mode",
                                         random.maybe(50, random.pickOne("total", "avg")))))));
+        // Where a lowered hit meets one beyond the window, the pages of OpenSearch repeat hits. RankingTest covers that
+        // case.
+        JsonNode rescores = search.get("rescore");
+        if (rescores.findValuesAsString("score_mode").contains("avg")) {
+            ((ObjectNode) rescores.get(0)).put("window_size", 50);
+        }
+        return search;
     }
 
     private ObjectNode createQuery(int depth, boolean allowsDefaultPivot) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,10 +25,17 @@ final class ComposedSearch {
         if (!isComposed(search)) {
             return new SearchOperation(search, task, session, limits, responseByteCount).executeSearch();
         }
-        SubSearches searches = new SubSearches(search, task, session, limits, responseByteCount);
-        return (HybridSearch.isHybrid(search.body())
+        boolean hybrid = HybridSearch.isHybrid(search.body());
+        Search filtered = hybrid ? HybridSearch.moveFilterIntoQueries(search) : search;
+        Function<Search, SubSearches> factory =
+                parent -> new SubSearches(parent, task, session, limits, responseByteCount);
+        CompletableFuture<Search> resolved = NeighborClauses.isRewritable(filtered.body(), session)
+                ? NeighborClauses.resolveNeighbors(factory.apply(filtered)).thenApply(filtered::withBody)
+                : CompletableFuture.completedFuture(filtered);
+        return resolved.thenApply(factory)
+                .thenCompose(searches -> hybrid
                         ? new HybridSearch(searches).executeSearch()
-                        : composeResponse(searches, search.body()))
+                        : composeResponse(searches, searches.parent().body()))
                 .thenApply(result -> createWriter(200, search.indexName(), result));
     }
 

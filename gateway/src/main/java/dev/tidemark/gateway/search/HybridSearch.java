@@ -38,15 +38,14 @@ final class HybridSearch {
 
     private record FusedHit(String id, float score) {}
 
+    /** The parent of {@code searches} is a result of {@link #moveFilterIntoQueries}. */
     HybridSearch(SubSearches searches) {
         this.searches = searches;
         body = searches.parent().body();
         SearchVersionCheck.checkSearch(body, searches.session().getCatalog());
         JsonObjectReader reader = new JsonObjectReader(body.at("/query/hybrid"), "hybrid", "parsing_exception");
-        JsonNode filter = reader.findNode("filter");
-        queries = reader.listNodes("queries").stream()
-                .map(query -> filter == null ? query : addFilters(query, List.of(filter)))
-                .toList();
+        reader.findNode("filter");
+        queries = reader.listNodes("queries");
         if (queries.isEmpty() || queries.size() > MAX_QUERY_COUNT) {
             throw reader.createError("needs 1 to " + MAX_QUERY_COUNT + " [queries], got " + queries.size());
         }
@@ -69,6 +68,23 @@ final class HybridSearch {
                 1,
                 searches.limits().maxResultWindow());
         reader.rejectUnreadKeys();
+    }
+
+    /** Returns {@code search} with its {@code filter} in each subquery, and in each {@code knn} of those. */
+    static Search moveFilterIntoQueries(Search search) {
+        ObjectNode body = search.body().deepCopy();
+        if (!(body.at("/query/hybrid") instanceof ObjectNode hybrid) || !hybrid.hasNonNull("filter")) {
+            return search;
+        }
+        JsonNode filter = hybrid.remove("filter");
+        List<JsonNode> queries = new JsonObjectReader(hybrid, "hybrid", "parsing_exception").listNodes("queries");
+        if (queries.size() <= MAX_QUERY_COUNT) {
+            hybrid.putArray("queries")
+                    .addAll(queries.stream()
+                            .map(query -> addFilters(NeighborClauses.addFilter(query, filter), List.of(filter)))
+                            .toList());
+        }
+        return search.withBody(body);
     }
 
     private static boolean isRelevanceOrder(List<JsonNode> sort) {

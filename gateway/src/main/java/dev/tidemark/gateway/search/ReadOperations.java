@@ -152,12 +152,17 @@ public final class ReadOperations {
         return new Read(search.indexName(), List.of(search), (task, session) -> {
             Scroll scroll = new Scroll(
                     PointInTime.createPoint(search.indexName(), session), body, false, null, task.getNowMillis());
-            // Without a first page, the client could not close the point.
-            return readScrollPage(scroll, search, keepAliveMillis, task, session)
-                    .exceptionallyCompose(failure -> scroll.point()
-                            .closePoint(context)
-                            .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+            return closeUnlessDelivered(
+                    scroll.point(), task, readScrollPage(scroll, search, keepAliveMillis, task, session));
         });
+    }
+
+    /** Without the response of {@code attempt}, which opens {@code point}, the client could not close it. */
+    private CompletableFuture<ResponseWriter> closeUnlessDelivered(
+            PointInTime point, ReadTask task, CompletableFuture<ResponseWriter> attempt) {
+        task.addUndoAction(() -> attempt.thenRun(() -> point.closePoint(context)));
+        return attempt.exceptionallyCompose(
+                failure -> point.closePoint(context).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
     }
 
     private CompletableFuture<ResponseWriter> readScrollPage(
@@ -245,8 +250,12 @@ public final class ReadOperations {
                         .put("successful", shardCount)
                         .put("skipped", 0)
                         .put("failed", 0);
-                return point.openSession(context, session, true, keepAliveMillis)
-                        .thenApply(_ -> point.labelResponse(ComposedSearch.createWriter(200, indexName, response)));
+                return closeUnlessDelivered(
+                        point,
+                        task,
+                        point.openSession(context, session, true, keepAliveMillis)
+                                .thenApply(_ ->
+                                        point.labelResponse(ComposedSearch.createWriter(200, indexName, response))));
             });
         });
     }
@@ -448,8 +457,11 @@ public final class ReadOperations {
                                 .writeResponse(failure.point(), _ -> {});
                 },
                 stepExecutor);
-        response.whenComplete((_, _) -> {
+        response.whenComplete((rendered, failure) -> {
             task.releaseResponses();
+            if (failure != null || rendered.status() != 200) {
+                task.undoAttempt();
+            }
             if (response.isCancelled() || task.hasAbandonedCalls()) {
                 result.cancel(false);
                 cancelTask(task);

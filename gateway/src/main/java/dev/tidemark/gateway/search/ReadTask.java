@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -34,6 +35,8 @@ final class ReadTask {
     private final long startNanos;
     private final Duration maxTimeout;
     private final Queue<OperationLimits<?>> operations = new ConcurrentLinkedQueue<>();
+    private final AtomicLong reservedBytes = new AtomicLong();
+    private final Queue<Runnable> undoActions = new ConcurrentLinkedQueue<>();
     private volatile @Nullable Long timeoutStartNanos;
     private volatile long attemptStartNanos;
     private volatile Duration requestTimeout;
@@ -81,6 +84,7 @@ final class ReadTask {
     void reserveMemory(long byteCount) {
         try {
             memoryReserver.accept(byteCount);
+            reservedBytes.addAndGet(byteCount);
         } catch (ApiException e) {
             callsAbandoned = true;
             throw e;
@@ -154,6 +158,25 @@ final class ReadTask {
             restartTimeouts();
         }
         releaseResponses();
+        long byteCount = reservedBytes.getAndSet(0);
+        if (byteCount != 0) {
+            memoryReserver.accept(-byteCount);
+        }
+        undoAttempt();
+    }
+
+    /** Runs {@code action} unless the client receives the current attempt's result with status 200. */
+    void addUndoAction(Runnable action) {
+        undoActions.add(action);
+        if (cancelled) {
+            undoAttempt();
+        }
+    }
+
+    void undoAttempt() {
+        for (Runnable action = undoActions.poll(); action != null; action = undoActions.poll()) {
+            action.run();
+        }
     }
 
     void restartTimeouts() {

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** One attempt of one search or count: scatters it, and merges the nodes' responses. */
@@ -44,7 +45,12 @@ final class SearchOperation {
 
     /** A search as the client sent it, with the URL parameters merged into {@code body}, of which {@code json} is the text. */
     record Search(
-            String indexName, ObjectNode body, byte[] json, Shape shape, boolean typedKeys, boolean totalAsInteger) {}
+            String indexName, ObjectNode body, byte[] json, Shape shape, boolean typedKeys, boolean totalAsInteger) {
+        Search withBody(ObjectNode newBody) {
+            return new Search(
+                    indexName, newBody, Json.MAPPER.writeValueAsBytes(newBody), shape, typedKeys, totalAsInteger);
+        }
+    }
 
     private record MergedResult(long hitCount, float maxScore, List<byte[]> hits, byte @Nullable [] aggregations) {}
 
@@ -98,12 +104,13 @@ final class SearchOperation {
     }
 
     CompletableFuture<ResponseWriter> executeSearch() {
-        CompletableFuture<ResponseWriter> response =
-                addedFieldCheck.mayRefuseSearches() || LikedDocuments.hasLikeQuery(search.body())
-                        ? CompletableFuture.runAsync(this::checkAddedFields, task.getWorkers())
-                                .thenCompose(_ -> insertLikedSources())
-                                .thenCompose(_ -> searchShards(task.hasLaterRoundFailed()))
-                        : searchShards(task.hasLaterRoundFailed());
+        CompletableFuture<ResponseWriter> response = addedFieldCheck.mayRefuseSearches()
+                        || LikedDocuments.hasLikeQuery(search.body())
+                        || needsExactNeighbors()
+                ? CompletableFuture.runAsync(this::checkAddedFields, task.getWorkers())
+                        .thenCompose(_ -> prepareShardJson())
+                        .thenCompose(_ -> searchShards(task.hasLaterRoundFailed()))
+                : searchShards(task.hasLaterRoundFailed());
         return response.whenComplete((_, failure) -> {
             if (failure != null) {
                 releaseResponses();
@@ -118,8 +125,14 @@ final class SearchOperation {
         }
     }
 
-    private CompletableFuture<Void> insertLikedSources() {
-        return LikedDocuments.insertSources(search.body(), search.indexName(), task, session)
+    /** The pages of a point in time must all see the same neighbors. */
+    private boolean needsExactNeighbors() {
+        return session instanceof PointInTime.PinnedSession && NeighborClauses.isRewritable(search.body(), session);
+    }
+
+    private CompletableFuture<Void> prepareShardJson() {
+        JsonNode exactBody = needsExactNeighbors() ? NeighborClauses.makeExact(search.body()) : search.body();
+        return LikedDocuments.insertSources(exactBody, search.indexName(), task, session)
                 .thenAccept(body ->
                         shardJson = body.equals(search.body()) ? search.json() : Json.MAPPER.writeValueAsBytes(body));
     }

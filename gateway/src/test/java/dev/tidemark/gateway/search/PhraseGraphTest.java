@@ -3,7 +3,11 @@ package dev.tidemark.gateway.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Phrases whose analyzer has multi-word synonyms, and several tokens at other positions. */
 class PhraseGraphTest {
@@ -45,6 +49,52 @@ class PhraseGraphTest {
                     .containsExactly(5);
             index.assertRefused(
                     "{'query': {'match_phrase': {'title': '" + "nyc ".repeat(40) + "'}}}", "limits.max_clause_count");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            the wardrobe; 1 2 3 4
+            closet; 1 2 3 4
+            buy the wardrobe now; 3 4
+            buy closet now; 3 4
+            plug in; 5 6 7
+            addon; 5 6 7
+            addon cable; 7
+            made in; 8 9
+            the origin; 8 9
+            """)
+    void findsSynonymsThatBeginOrEndWithAStopWord(String text, String expectedIds) throws IOException {
+        try (SmallIndex index = new SmallIndex(
+                """
+                'number_of_shards': 1, 'analysis': {
+                  'filter.graph': {'type': 'synonym_graph', 'synonyms': ['the wardrobe, closet', 'plug in, addon', 'made in, the origin']},
+                  'analyzer.default': {'tokenizer': 'standard', 'filter': 'stop'},
+                  'analyzer.default_search': {'tokenizer': 'standard', 'filter': ['graph', 'stop']}}""",
+                "'title': {'type': 'text'}",
+                Stream.of(
+                                "the wardrobe",
+                                "closet",
+                                "buy the wardrobe now",
+                                "buy closet now",
+                                "plug in",
+                                "addon",
+                                "plug in cable",
+                                "made in",
+                                "the origin")
+                        .map(title -> "{'title': '" + title + "'}")
+                        .toArray(String[]::new))) {
+            for (String query : List.of(
+                    "{'match': {'title': {'query': '%s', 'operator': 'and'}}}",
+                    "{'match_bool_prefix': {'title': {'query': '%s', 'operator': 'and'}}}",
+                    "{'match_phrase': {'title': '%s'}}",
+                    "{'match_phrase': {'title': {'query': '%s', 'slop': 1}}}",
+                    "{'match_phrase_prefix': {'title': '%s'}}")) {
+                assertThat(index.searchIds(query.formatted(text)))
+                        .as(query)
+                        .map(Object::toString)
+                        .containsExactlyInAnyOrder(expectedIds.split(" "));
+            }
         }
     }
 }

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.tidemark.core.catalog.ClusterVersion;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class RankingTest {
@@ -117,6 +122,67 @@ class RankingTest {
             index.assertRefused("{'rescore': {'query': {'rescore_query': {'match_all': {}}}}}", "cluster version");
         } finally {
             index.fixture.setClusterVersion(ClusterVersion.LATEST);
+        }
+    }
+
+    /** The field {@code rank} of each document is its id. */
+    private static SmallIndex createRankedIndex(int shardCount, int documentCount) throws IOException {
+        return new SmallIndex(
+                "'number_of_shards': " + shardCount,
+                "'rank': {'type': 'long'}, 'rating': {'type': 'scaled_float', 'scaling_factor': 10}",
+                IntStream.rangeClosed(1, documentCount)
+                        .mapToObj(id -> "{'rank': " + id + ", 'rating': " + id / 10.0 + "}")
+                        .toArray(String[]::new));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, multiply, 1", "3, multiply, 1", "3, total, 0", "1, total, -1"})
+    void pagesHaveEachHitOnceIfRescoreLowersScores(int shardCount, String mode, int queryWeight) throws IOException {
+        String search = """
+                {'function_score': {'field_value_factor': {'field': 'rank'}}}, 'rescore': {'window_size': 5, 'query': {
+                  'score_mode': '%s', 'query_weight': %d, 'rescore_query': {'match_all': {'boost': 0.001}}}}""".formatted(mode, queryWeight);
+        try (SmallIndex ranked = createRankedIndex(shardCount, 40)) {
+            List<Integer> ids = new ArrayList<>();
+            for (int from = 0; from < 40; from += 5) {
+                ids.addAll(ranked.searchIds(search + ", 'size': 5, 'from': " + from));
+            }
+
+            assertThat(ids).hasSize(40).doesNotHaveDuplicates().isEqualTo(ranked.searchIds(search + ", 'size': 40"));
+            if (shardCount == 1) {
+                assertThat(ids.subList(0, 5)).containsExactlyInAnyOrder(36, 37, 38, 39, 40);
+            }
+        }
+    }
+
+    @Test
+    void functionOfWeightZeroPrunesNoHit() throws IOException {
+        String search = """
+                {'function_score': {'score_mode': 'sum', 'min_score': 0.9, 'functions': [
+                  {'weight': 0}, {'filter': {'range': {'rank': {'lte': 38}}}, 'weight': 0.5}]}}""";
+        try (SmallIndex ranked = createRankedIndex(1, 40)) {
+            assertThat(ranked.searchIds(search)).containsExactly(39, 40);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'interval': 0.1",
+                "'interval': 0.1, 'offset': 0.3",
+                "'interval': 0.1, 'hard_bounds': {'min': 0.1, 'max': 2.9}"
+            })
+    void histogramOfAScaledFloatCountsEachValueInItsOwnBucket(String parameters) throws IOException {
+        try (SmallIndex ranked = createRankedIndex(2, 29)) {
+            JsonNode buckets = ranked.executeSearch("{'aggs': {'a': {'histogram': {'field': 'rating', " + parameters
+                            + "}, 'aggs': {'b': {'top_hits': {}}}}}}")
+                    .at("/aggregations/a/buckets");
+
+            assertThat(buckets).hasSize(29).allSatisfy(bucket -> {
+                assertThat(bucket.get("doc_count").asInt()).isOne();
+                assertThat(bucket.findValuesAsString("_id"))
+                        .containsExactly(
+                                Long.toString(Math.round(10 * bucket.get("key").asDouble())));
+            });
         }
     }
 }

@@ -51,9 +51,10 @@ final class RescoredSearch {
 
     /** Returns the best {@code hitCount} hits of all shards, in order. */
     List<Candidate> findHits(Query query, @Nullable Query postFilter, int hitCount) {
-        int capacity = stages.stream()
+        int windowSize = stages.stream()
                 .mapToInt(stage -> stage.definition().windowSize())
-                .reduce(hitCount, Math::max);
+                .reduce(0, Math::max);
+        int capacity = Math.max(windowSize, hitCount);
         List<Candidate> allHits = new ArrayList<>();
         for (int start = 0; start < segments.size() && hitCount > 0; ) {
             int end =
@@ -65,13 +66,27 @@ final class RescoredSearch {
             for (Candidate hit : collector.listCandidates()) {
                 hits.add(new Candidate(start + hit.segmentIndex(), hit.docId(), hit.score(), hit.values()));
             }
-            for (Stage stage : stages) {
-                hits = rescoreHits(stage, hits);
-            }
-            allHits.addAll(hits);
+            allHits.addAll(rescoreShard(hits, Math.min(windowSize, hits.size())));
             start = end;
         }
         return sortHits(allHits).subList(0, Math.min(hitCount, allHits.size()));
+    }
+
+    /** The hits beyond the largest window follow it in their first order, whatever their scores, so that all pages are of one order. */
+    private List<Candidate> rescoreShard(List<Candidate> hits, int windowSize) {
+        List<Candidate> ranked = new ArrayList<>(hits.subList(0, windowSize));
+        for (Stage stage : stages) {
+            ranked = rescoreHits(stage, ranked);
+        }
+        for (Candidate hit : hits.subList(windowSize, hits.size())) {
+            float score = hit.score();
+            for (Stage stage : stages) {
+                score = stage.definition().scaleScore(score);
+            }
+            Candidate scaled = HitOrder.replaceScore(hit, score);
+            ranked.add(ranked.isEmpty() ? scaled : order.orderAfter(scaled, ranked.getLast()));
+        }
+        return ranked;
     }
 
     private List<Candidate> rescoreHits(Stage stage, List<Candidate> hits) {

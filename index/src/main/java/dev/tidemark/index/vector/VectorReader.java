@@ -41,6 +41,16 @@ public final class VectorReader {
         return computeSimilarity(space == VectorSpace.INNERPRODUCT, query, vector);
     }
 
+    /** As {@link #computeSimilarity(int, float[])} for the last vector read, but independent of the processor and the JIT compiler. */
+    public float computeExactSimilarity(float[] query) {
+        double sum = 0;
+        for (int i = 0; i < vector.length; i++) {
+            double difference = (double) query[i] - vector[i];
+            sum += space == VectorSpace.INNERPRODUCT ? (double) query[i] * vector[i] : -difference * difference / 2;
+        }
+        return (float) sum;
+    }
+
     static float computeSimilarity(boolean innerProduct, float[] query, float[] vector) {
         return innerProduct ? VectorUtil.dotProduct(query, vector) : -VectorUtil.squareDistance(query, vector) / 2;
     }

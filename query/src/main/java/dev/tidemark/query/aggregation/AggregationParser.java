@@ -11,6 +11,7 @@ import dev.tidemark.mapping.NumericType;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.query.dsl.DateMath;
+import dev.tidemark.query.dsl.FieldPatterns;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,9 +22,6 @@ import tools.jackson.databind.JsonNode;
 /** Parses the aggregations of one search. Invalid input causes {@link ApiException} or IllegalArgumentException. */
 public final class AggregationParser {
     private static final int MAX_AGGREGATION_COUNT = 1024;
-
-    /** No document has a value in this field, which stands for an unmapped one. */
-    static final String ABSENT_FIELD = "_ignored";
 
     private final Schema schema;
     private final int maxDepth;
@@ -122,7 +120,7 @@ public final class AggregationParser {
         return new TermsAggregation(
                 name,
                 parameters,
-                field == null ? ABSENT_FIELD : field.getName(),
+                field == null ? FieldPatterns.ABSENT_FIELD : field.getName(),
                 keyword ? null : parseNumericValues(parameters),
                 children,
                 keyPatterns::add);
@@ -138,7 +136,7 @@ public final class AggregationParser {
             String missing = parameters.findString("missing");
             return new CountAggregation(
                     name,
-                    field == null ? ABSENT_FIELD : field.getName(),
+                    field == null ? FieldPatterns.ABSENT_FIELD : field.getName(),
                     true,
                     missing == null ? null : CountAggregation.hashTerm(new BytesRef(missing)),
                     sampleSize);
@@ -152,7 +150,7 @@ public final class AggregationParser {
 
     private NumericValues parseDateValues(JsonObjectReader parameters) {
         NumericValues values = parseNumericValues(parameters);
-        if (values.type() != NumericType.DATE && !values.fieldName().equals(ABSENT_FIELD)) {
+        if (values.type() != NumericType.DATE && !values.fieldName().equals(FieldPatterns.ABSENT_FIELD)) {
             throw new IllegalArgumentException("field [" + values.fieldName() + "] is not of type [date]");
         }
         String format = parameters.findString("format");
@@ -170,8 +168,8 @@ public final class AggregationParser {
 
     private NumericValues parseNumericValues(JsonObjectReader parameters) {
         FieldMapping field = schema.resolveField(parameters.getString("field"));
-        NumericValues values =
-                new NumericValues(ABSENT_FIELD, NumericType.DOUBLE, createDateMath(DateFormat.DEFAULT), null);
+        NumericValues values = new NumericValues(
+                FieldPatterns.ABSENT_FIELD, NumericType.DOUBLE, createDateMath(DateFormat.DEFAULT), null);
         if (field instanceof NumericMapping numeric && field.hasDocValues()) {
             String format = numeric.getType() == NumericType.DATE ? parameters.findString("format") : null;
             values = new NumericValues(
@@ -180,7 +178,7 @@ public final class AggregationParser {
                     createDateMath(format == null ? numeric.getDateFormat() : DateFormat.parseFormat(format)),
                     null,
                     numeric.getType(),
-                    numeric.isScaled());
+                    numeric.getScalingFactor());
         } else if (field != null) {
             throw new IllegalArgumentException("field [" + field.getName() + "] of type [" + field.getTypeName()
                     + "] is not supported by this aggregation, or has no [doc_values]");

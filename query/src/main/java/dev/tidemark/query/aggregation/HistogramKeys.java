@@ -5,8 +5,10 @@ import dev.tidemark.core.ApiException;
 /**
  * Maps the buckets of a {@code histogram} to keys of the same order. A key is the number of intervals between the offset and the bucket's
  * start. From 2^62 intervals on, each double is a bucket, and the key continues by counting doubles.
+ *
+ * @param scalingFactor that of a {@code scaled_float}, or else 0. Its values are counted as integers, since 0.3 / 0.1 is below 3 in doubles.
  */
-public record HistogramKeys(double interval, double offset) {
+public record HistogramKeys(double interval, double offset, double scalingFactor) {
     private static final long MIN_LARGE_KEY = 1L << 62;
 
     /** Below this count of intervals, different counts have different products with the interval. */
@@ -18,8 +20,27 @@ public record HistogramKeys(double interval, double offset) {
         return Double.isFinite(distance) ? distance : value - offset;
     }
 
+    /** As {@link #computeDistance}, but equal to the value of a {@code scaled_float} at the start of the bucket. */
+    double computeExactDistance(double value) {
+        return countsIntegers() ? countIntervals(value) * scaleValue(interval) / scalingFactor : computeDistance(value);
+    }
+
     private double countIntervals(double value) {
-        return Math.floor((value - offset) / interval);
+        return Math.floor(
+                countsIntegers()
+                        ? (scaleValue(value) - scaleValue(offset)) / scaleValue(interval)
+                        : (value - offset) / interval);
+    }
+
+    private boolean countsIntegers() {
+        double scaledInterval = interval * scalingFactor;
+        return scaledInterval > 1 / MAX_EXACT_COUNT && scaledInterval < MAX_EXACT_COUNT;
+    }
+
+    /** Returns an integer if a {@code scaled_float} can have {@code value}. */
+    private double scaleValue(double value) {
+        double rounded = Math.rint(value * scalingFactor);
+        return rounded / scalingFactor == value ? rounded : value * scalingFactor;
     }
 
     /** With {@code allowsLargeKeys}, only an interval below 2^-62, or an overflow of the distance, can cause status 400. */

@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param storedType the type of the field. It differs from {@code type} if a fractional {@code missing} makes integers doubles.
  * @param missingValue the encoded value of a document that has none, if any
- * @param scaled whether the field is a {@code scaled_float}
+ * @param scalingFactor that of a {@code scaled_float}, or else 0
  */
 public record NumericValues(
         String fieldName,
@@ -23,11 +23,11 @@ public record NumericValues(
         DateMath dateMath,
         @Nullable Long missingValue,
         NumericType storedType,
-        boolean scaled) {
+        double scalingFactor) {
     private static final Pattern INTEGER = Pattern.compile("[-+]?\\d{1,19}");
 
     NumericValues(String fieldName, NumericType type, DateMath dateMath, @Nullable Long missingValue) {
-        this(fieldName, type, dateMath, missingValue, type, false);
+        this(fieldName, type, dateMath, missingValue, type, 0);
     }
 
     /** Applies the parameter {@code missing}. */
@@ -39,9 +39,9 @@ public record NumericValues(
                     dateMath,
                     NumericType.DOUBLE.parseNumber(text, RoundingMode.UNNECESSARY),
                     type,
-                    scaled);
+                    scalingFactor);
         }
-        return new NumericValues(fieldName, type, dateMath, parseValue(text), type, scaled);
+        return new NumericValues(fieldName, type, dateMath, parseValue(text), type, scalingFactor);
     }
 
     /** Returns the encoded form of a value in the request. */

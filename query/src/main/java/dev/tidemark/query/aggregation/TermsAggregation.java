@@ -1,6 +1,7 @@
 package dev.tidemark.query.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.query.dsl.FieldPatterns;
 import dev.tidemark.query.dsl.JsonQueries;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -129,7 +130,7 @@ public final class TermsAggregation extends BucketAggregation {
             return new ValueFilter(numericInput).addRange(value, value).createQuery();
         }
         List<JsonNode> alternatives = new ArrayList<>();
-        if (!fieldName.equals(AggregationParser.ABSENT_FIELD)) {
+        if (!fieldName.equals(FieldPatterns.ABSENT_FIELD)) {
             alternatives.add(JsonQueries.createKeyQuery(fieldName, List.of(key)));
         }
         if (key.asString().equals(missingTerm)) {

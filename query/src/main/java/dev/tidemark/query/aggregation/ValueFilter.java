@@ -2,6 +2,7 @@ package dev.tidemark.query.aggregation;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.mapping.NumericType;
+import dev.tidemark.query.dsl.FieldPatterns;
 import dev.tidemark.query.dsl.JsonQueries;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ final class ValueFilter {
     }
 
     static JsonNode createMissingQuery(String fieldName) {
-        return fieldName.equals(AggregationParser.ABSENT_FIELD)
+        return fieldName.equals(FieldPatterns.ABSENT_FIELD)
                 ? JsonQueries.addFilters(null, List.of())
                 : JsonQueries.negateQuery(JsonQueries.createExistsQuery(fieldName));
     }
@@ -40,9 +41,7 @@ final class ValueFilter {
         if (missingValue != null && missingValue >= minimum && missingValue <= maximum) {
             alternatives.add(createMissingQuery(input.fieldName()));
         }
-        if (input.fieldName().equals(AggregationParser.ABSENT_FIELD)
-                || minimum > highestValue
-                || maximum < lowestValue) {
+        if (input.fieldName().equals(FieldPatterns.ABSENT_FIELD) || minimum > highestValue || maximum < lowestValue) {
             return this;
         }
         long first = Math.max(minimum, lowestValue);
@@ -62,7 +61,7 @@ final class ValueFilter {
                 .put("format", "epoch_millis")
                 .put("gte", formatValue(first))
                 .put("lte", formatValue(last));
-        if (input.scaled()) {
+        if (input.scalingFactor() > 0) {
             bounds.put(JsonQueries.NORMALIZED_KEY, true);
         }
         alternatives.add(JsonQueries.createQuery("range", JsonQueries.createQuery(input.fieldName(), bounds)));

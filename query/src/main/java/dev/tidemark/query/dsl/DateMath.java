@@ -6,6 +6,7 @@ import dev.tidemark.mapping.DateFormat;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
@@ -60,15 +61,31 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
             }
             ChronoUnit unit = parseUnit(matcher.group(3));
             if (matcher.group(1) != null) {
-                time = time.plus(
-                        Long.parseLong(matcher.group(1) + (matcher.group(2).isEmpty() ? "1" : matcher.group(2))), unit);
+                time = addUnits(
+                        time,
+                        Long.parseLong(matcher.group(1) + (matcher.group(2).isEmpty() ? "1" : matcher.group(2))),
+                        unit);
             } else {
                 time = roundUp
-                        ? roundDown(time, unit).plus(1, unit).minus(1, ChronoUnit.MILLIS)
+                        ? addUnits(roundDown(time, unit), 1, unit).minus(1, ChronoUnit.MILLIS)
                         : roundDown(time, unit);
             }
         }
         return time.toInstant().toEpochMilli();
+    }
+
+    /** The first or last millisecond of a day stays one, also where the clocks change at midnight. */
+    private static ZonedDateTime addUnits(ZonedDateTime time, long count, ChronoUnit unit) {
+        if (unit.isDateBased()) {
+            LocalDate date = time.toLocalDate();
+            if (time.isEqual(date.atStartOfDay(time.getZone()))) {
+                return date.plus(count, unit).atStartOfDay(time.getZone());
+            }
+            if (time.isEqual(DateFormat.computeEndOfDay(date, time.getZone()))) {
+                return DateFormat.computeEndOfDay(date.plus(count, unit), time.getZone());
+            }
+        }
+        return time.plus(count, unit);
     }
 
     private static ChronoUnit parseUnit(String symbol) {
@@ -84,10 +101,12 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
     }
 
     private static ZonedDateTime roundDown(ZonedDateTime time, ChronoUnit unit) {
+        LocalDate date = time.toLocalDate();
         return switch (unit) {
-            case YEARS -> time.withDayOfYear(1).truncatedTo(ChronoUnit.DAYS);
-            case MONTHS -> time.withDayOfMonth(1).truncatedTo(ChronoUnit.DAYS);
-            case WEEKS -> time.with(DayOfWeek.MONDAY).truncatedTo(ChronoUnit.DAYS);
+            case YEARS -> date.withDayOfYear(1).atStartOfDay(time.getZone());
+            case MONTHS -> date.withDayOfMonth(1).atStartOfDay(time.getZone());
+            case WEEKS -> date.with(DayOfWeek.MONDAY).atStartOfDay(time.getZone());
+            case DAYS -> date.atStartOfDay(time.getZone());
             default -> time.truncatedTo(unit);
         };
     }

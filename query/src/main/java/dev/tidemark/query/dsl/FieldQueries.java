@@ -69,10 +69,15 @@ final class FieldQueries {
                                 field.getName(), keyword.normalizeTerm(value)));
             case NumericMapping numeric
             when numeric.getType() == NumericType.BOOLEAN && field.isIndexed() ->
-                new TermQuery(numeric.createBooleanTerm(numeric.parseValue(value)));
+                createBooleanQuery(numeric, numeric.parseValue(value));
             case NumericMapping numeric -> createNumericQuery(numeric, encodeValue(numeric, value));
             case GeoPointMapping _, VectorMapping _ -> throw createTypeError(field, "term");
         };
+    }
+
+    private static Query createBooleanQuery(NumericMapping field, long value) {
+        Query query = new TermQuery(field.createBooleanTerm(value));
+        return field.emulatesDocValues() ? new ConstantScoreQuery(query) : query;
     }
 
     Query createTermsQuery(FieldMapping field, List<String> values) {
@@ -258,7 +263,7 @@ final class FieldQueries {
             if (minimum <= 0 && maximum >= 1) {
                 return new ConstantScoreQuery(createExistsQuery(field));
             }
-            return minimum > 1 || maximum < 0 ? NO_MATCH : new TermQuery(field.createBooleanTerm(maximum));
+            return minimum > 1 || maximum < 0 ? NO_MATCH : createBooleanQuery(field, maximum);
         }
         return field.hasDocValues()
                 ? new ColumnQuery(range, true)

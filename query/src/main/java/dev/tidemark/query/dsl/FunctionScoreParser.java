@@ -116,14 +116,15 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
         String name = reader.getString("field");
         double missingValue = reader.getDouble("missing", Double.NaN);
         NumericType type = NumericType.LONG;
-        if (schema.resolveField(name) != null || Double.isNaN(missingValue)) {
+        boolean readsField = schema.resolveField(name) != null || Double.isNaN(missingValue);
+        if (readsField) {
             if (!(resolveField(name) instanceof NumericMapping numeric)) {
                 throw reader.createError("needs a numeric field, got [" + name + "]");
             }
             type = numeric.getType();
         }
         return new FieldValueFactor(
-                name,
+                readsField ? name : FieldPatterns.ABSENT_FIELD,
                 type,
                 (float) reader.getDouble("factor", 1),
                 readEnum(reader, "modifier", FieldValueFactor.Modifier.values()),

@@ -32,6 +32,7 @@ public final class HighlightQueries {
             case BoostQuery boost -> streamLeaves(boost.getQuery());
             case ConstantScoreQuery constant -> streamLeaves(constant.getQuery());
             case FunctionScoreQuery scored -> streamLeaves(scored.getQuery());
+            case NestedQuery nested -> streamLeaves(nested.getQuery());
             case ShardDependentQuery dependent -> dependent.getExpansion().streamUnexpandedQueries();
             case TermQuery _, SynonymQuery _, PhraseQuery _, MultiPhraseQuery _, SpanQuery _, MultiTermQuery _ ->
                 Stream.of(query);

@@ -24,6 +24,12 @@ import tools.jackson.databind.JsonNode;
 @SuppressWarnings("ArrayRecordComponent")
 public record NeighborRequest(VectorMapping field, float[] vector, int neighborCount, int searchEffort, Query filter)
         implements ShardDependentQuery.Expansion {
+    /** The parameter by which a gateway demands the nearest documents, without approximation. */
+    public static final String EXACT_KEY = "_exact";
+
+    /** The parameter in which a gateway lists the scores of the neighbors by id. */
+    public static final String NEIGHBORS_KEY = "_neighbors";
+
     private static final int MAX_NEIGHBOR_COUNT = 10_000;
     private static final int DEFAULT_SEARCH_EFFORT = 100;
 
@@ -42,6 +48,8 @@ public record NeighborRequest(VectorMapping field, float[] vector, int neighborC
                 "parsing_exception");
         int searchEffort = method.getInt("ef_search", DEFAULT_SEARCH_EFFORT, 1, MAX_NEIGHBOR_COUNT);
         method.rejectUnreadKeys();
+        boolean exact = parameters.getBoolean(EXACT_KEY, false);
+        JsonNode neighbors = parameters.findNode(NEIGHBORS_KEY);
         parameters.rejectUnreadKeys();
         parameters.getNode("k");
         int neighborCount = parameters.getInt("k", 1, 1, MAX_NEIGHBOR_COUNT);
@@ -52,12 +60,27 @@ public record NeighborRequest(VectorMapping field, float[] vector, int neighborC
         if (!(field instanceof VectorMapping vectorField)) {
             throw FieldQueries.createTypeError(field, "knn");
         }
+        if (neighbors != null) {
+            return new ShardDependentQuery(ListedNeighbors.parseNeighbors(neighbors));
+        }
         try (JsonParser parser = Json.MAPPER.treeAsTokens(parameters.getNode("vector"))) {
             parser.nextToken();
             return new ShardDependentQuery(new NeighborRequest(
-                    vectorField, vectorField.parseVector(parser), neighborCount, searchEffort, filter));
+                    vectorField,
+                    vectorField.parseVector(parser),
+                    neighborCount,
+                    exact ? Integer.MAX_VALUE : searchEffort,
+                    filter));
         } catch (JacksonException e) {
             throw new IllegalArgumentException("an element of [vector] is not a finite float", e);
+        }
+    }
+
+    /** Throws status 400 if a search may not have {@code queryCount} such queries. */
+    public static void checkQueryCount(int queryCount) {
+        QueryBudget budget = new QueryBudget();
+        for (int i = 0; i < queryCount; i++) {
+            budget.addNeighborSearch();
         }
     }
 

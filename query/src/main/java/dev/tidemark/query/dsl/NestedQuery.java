@@ -48,6 +48,10 @@ public final class NestedQuery extends Query {
         candidates = NestedCandidates.deriveCandidates(nested, query);
     }
 
+    Query getQuery() {
+        return query;
+    }
+
     public NestedCandidates getCandidates() {
         return candidates;
     }

@@ -8,9 +8,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -246,9 +249,13 @@ final class ObjectScorers {
         String fieldName = terms.getFirst().field();
         int ordinal = nested.findOrdinal(fieldName);
         BytesRef firstTerm = terms.getFirst().bytes();
-        Predicate<BytesRef> test = terms.size() == 1
-                ? firstTerm::bytesEquals
-                : new HashSet<>(terms.stream().map(Term::bytes).toList())::contains;
+        // As in Lucene's SynonymQuery, a term adds its frequency as often as the query lists it.
+        Map<BytesRef, Integer> countsByTerm =
+                terms.stream().collect(Collectors.toMap(Term::bytes, _ -> 1, Integer::sum));
+        ToIntFunction<BytesRef> counter = terms.size() == 1
+                ? term -> firstTerm.bytesEquals(term) ? 1 : 0
+                : term -> countsByTerm.getOrDefault(term, 0);
+        Predicate<BytesRef> test = term -> counter.applyAsInt(term) > 0;
         if (!scored) {
             return compileTermTest(fieldName, test, 0);
         }
@@ -267,7 +274,7 @@ final class ObjectScorers {
             byte norm = object.readNorm();
             int frequency = 0;
             while (object.hasNextValue()) {
-                frequency += test.test(object.readTerm()) ? 1 : 0;
+                frequency += counter.applyAsInt(object.readTerm());
             }
             return frequency == 0 ? NO_MATCH : similarity.score(frequency, norm);
         };

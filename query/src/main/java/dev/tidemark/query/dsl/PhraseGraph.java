@@ -22,7 +22,8 @@ import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 final class PhraseGraph {
     private PhraseGraph() {}
 
-    static List<Phrase> listPhrases(TokenStream tokens) throws IOException {
+    /** With {@code hasRemovedTokens}, an empty term is a gap, as in a {@link RestoredGraph}. */
+    static List<Phrase> listPhrases(TokenStream tokens, boolean hasRemovedTokens) throws IOException {
         tokens.reset();
         GraphTokenStreamFiniteStrings graph = new GraphTokenStreamFiniteStrings(tokens);
         int[] boundaries = graph.articulationPoints();
@@ -37,16 +38,36 @@ final class PhraseGraph {
                     .flatMap(prefix -> suffixes.stream().map(suffix -> concatenatePhrases(prefix, suffix)))
                     .toList();
         }
-        return phrases;
+        return hasRemovedTokens
+                ? phrases.stream()
+                        .map(PhraseGraph::removeEmptyTerms)
+                        .filter(phrase -> !phrase.terms().isEmpty())
+                        .distinct()
+                        .toList()
+                : phrases;
+    }
+
+    private static Phrase removeEmptyTerms(Phrase phrase) {
+        List<Integer> indexes = listIndexesOfTerms(phrase);
+        return new Phrase(
+                indexes.stream().map(phrase.terms()::get).toList(),
+                indexes.stream().map(phrase.positions()::get).toList());
+    }
+
+    private static List<Integer> listIndexesOfTerms(Phrase phrase) {
+        return IntStream.range(0, phrase.terms().size())
+                .filter(index -> phrase.terms().get(index).getFirst().length > 0)
+                .boxed()
+                .toList();
     }
 
     private static List<Phrase> readSection(Iterator<TokenStream> paths, boolean isFirst) throws IOException {
-        Map<List<Integer>, List<Phrase>> pathsByPositions = new LinkedHashMap<>();
+        Map<List<List<Integer>>, List<Phrase>> pathsByPositions = new LinkedHashMap<>();
         for (int pathCount = 1; paths.hasNext(); pathCount++) {
             checkClauseCount(pathCount);
             Phrase path = readPath(paths.next());
             pathsByPositions
-                    .computeIfAbsent(path.positions(), _ -> new ArrayList<>())
+                    .computeIfAbsent(List.of(path.positions(), listIndexesOfTerms(path)), _ -> new ArrayList<>())
                     .add(path);
         }
         return pathsByPositions.values().stream()

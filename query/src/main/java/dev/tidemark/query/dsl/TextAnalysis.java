@@ -1,12 +1,17 @@
 package dev.tidemark.query.dsl;
 
 import dev.tidemark.mapping.Analyzers;
+import dev.tidemark.mapping.TokenGraphs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.Query;
@@ -20,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class TextAnalysis extends QueryBuilder {
     private final QueryBudget budget;
     private boolean endsInPrefix;
+    private boolean hasRestoredGraph;
 
     TextAnalysis(Analyzer textAnalyzer, QueryBudget budget) {
         super(textAnalyzer);
@@ -35,11 +41,52 @@ final class TextAnalysis extends QueryBuilder {
     @Override
     protected @Nullable Query createFieldQuery(
             Analyzer textAnalyzer, Occur operator, String fieldName, String text, boolean quoted, int slop) {
-        try (TokenStream tokens = new CountingFilter(textAnalyzer.tokenStream(fieldName, text))) {
-            return createFieldQuery(tokens, operator, fieldName, quoted, slop);
+        try {
+            TokenStream graph = getEnableGraphQueries() ? restoreGraph(textAnalyzer, fieldName, text) : null;
+            hasRestoredGraph = graph != null;
+            try (TokenStream tokens =
+                    graph == null ? new CountingFilter(textAnalyzer.tokenStream(fieldName, text)) : graph) {
+                return super.createFieldQuery(tokens, operator, fieldName, quoted, slop);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private @Nullable RestoredGraph restoreGraph(Analyzer textAnalyzer, String fieldName, String text)
+            throws IOException {
+        List<RestoredGraph.Token> remaining;
+        try (TokenStream complete = TokenGraphs.openCompleteGraph(textAnalyzer, fieldName, text)) {
+            if (complete == null) {
+                return null;
+            }
+            try (TokenStream tokens = new CountingFilter(textAnalyzer.tokenStream(fieldName, text))) {
+                remaining = RestoredGraph.readTokens(tokens);
+            }
+            return remaining.isEmpty()
+                    ? null
+                    : RestoredGraph.restoreGraph(RestoredGraph.readTokens(complete), remaining);
+        }
+    }
+
+    /** Lucene calls this for each path of a graph. It returns null for one whose tokens are all removed. */
+    @Override
+    protected @Nullable Query createFieldQuery(
+            TokenStream path, Occur operator, String fieldName, boolean quoted, int slop) {
+        return super.createFieldQuery(
+                hasRestoredGraph ? new LengthFilter(path, 1, Integer.MAX_VALUE) : path,
+                operator,
+                fieldName,
+                quoted,
+                slop);
+    }
+
+    @Override
+    protected @Nullable Query newGraphSynonymQuery(Iterator<Query> queries) {
+        List<Query> paths = new ArrayList<>();
+        queries.forEachRemaining(paths::add);
+        paths.removeIf(Objects::isNull);
+        return paths.isEmpty() ? null : super.newGraphSynonymQuery(paths.iterator());
     }
 
     /** As in OpenSearch, the last token of a graph may be incomplete whatever follows it. */
@@ -52,7 +99,7 @@ final class TextAnalysis extends QueryBuilder {
     /** With slop, each path has its own score, so paths cannot be merged. A single merged phrase would not be scored as a span query. */
     @Override
     protected Query analyzeGraphPhrase(TokenStream source, String fieldName, int slop) throws IOException {
-        List<Phrase> phrases = slop == 0 ? PhraseGraph.listPhrases(source) : List.of();
+        List<Phrase> phrases = slop == 0 ? PhraseGraph.listPhrases(source, hasRestoredGraph) : List.of();
         return phrases.size() > 1
                 ? Phrase.createBooleanQuery(phrases, fieldName, slop)
                 : super.analyzeGraphPhrase(source, fieldName, slop);

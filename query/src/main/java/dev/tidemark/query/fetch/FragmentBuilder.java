@@ -154,7 +154,7 @@ final class FragmentBuilder {
                             deadlineCheck.run();
                             return options.requireFieldMatch()
                                     ? name.equals(field.getName())
-                                    : schema.findMapping(name) != null;
+                                    : schema.findField(name) != null;
                         }),
                 options.requireFieldMatch() ? null : shared);
         UHComponents components = factory.extractComponents(field.getName(), shared.query);

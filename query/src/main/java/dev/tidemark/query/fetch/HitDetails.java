@@ -88,7 +88,7 @@ public final class HitDetails {
                 // The search's own query is refused if it could match an unmapped field, so that field needs no
                 // highlight.
                 FieldPatterns resolver = options.requireFieldMatch() && !hasOwnQuery ? new FieldPatterns() : patterns;
-                resolver.listFields(schema, pattern, _ -> true).stream()
+                resolver.listSourceFields(schema, pattern).stream()
                         .filter(field -> field instanceof TextMapping || field instanceof KeywordMapping)
                         .forEach(field -> highlightedFields.put(field, options));
             });

@@ -117,7 +117,8 @@ final class FunctionEvaluator {
         void retainCompetitive(double maxRemainder, double minScore) {
             int retainedCount = 0;
             for (int i = 0; i < count; i++) {
-                boolean pruned = functionCounts[i] > 0
+                // While the weights of a sum are 0, its factor can still become 1.
+                boolean pruned = weightSums[i] > 0
                         && formula.computeScore(queryScores[i], formula.accumulateValue(factors[i], maxRemainder))
                                 < minScore;
                 docIds[retainedCount] = docIds[i];

@@ -2,7 +2,6 @@ package dev.tidemark.index.search.execution;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.index.paths.Column;
-import dev.tidemark.index.paths.DerivedFields;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.query.dsl.FunctionScoreQuery;
 import dev.tidemark.query.dsl.FunctionScoreQuery.ScoreFunction;
@@ -165,10 +164,7 @@ final class FunctionPlan extends Plan {
 
     static @Nullable Column findColumn(ValueFunction function, CachedSegment segment) throws IOException {
         String fieldName = function.findFieldName();
-        // A field_value_factor with a default may name any unmapped field.
-        return fieldName == null || DerivedFields.isDerived(fieldName)
-                ? null
-                : Workspace.getCurrent().findColumn(segment, fieldName);
+        return fieldName == null ? null : Workspace.getCurrent().findColumn(segment, fieldName);
     }
 
     @Override

@@ -84,6 +84,16 @@ public final class HitOrder {
         return new TopHitsCollector.Candidate(hit.segmentIndex(), hit.docId(), score, values);
     }
 
+    /** Returns {@code hit}, which is in relevance order, with the same score and a key that sorts after that of {@code previous}. */
+    public TopHitsCollector.Candidate orderAfter(TopHitsCollector.Candidate hit, TopHitsCollector.Candidate previous) {
+        if (compareValues(hit.values(), previous.values()) > 0) {
+            return hit;
+        }
+        Object[] values = hit.values().clone();
+        values[0] = (Long) previous.values()[0] - 1;
+        return new TopHitsCollector.Candidate(hit.segmentIndex(), hit.docId(), hit.score(), values);
+    }
+
     public long getContentSeqNo(Object[] values) {
         return (Long) values[contentSeqNoIndex];
     }

@@ -1,0 +1,104 @@
+package dev.tidemark.gateway.search;
+
+import static dev.tidemark.query.dsl.JsonQueries.addFilters;
+import static dev.tidemark.query.dsl.JsonQueries.createQuery;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.query.dsl.NeighborRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Rewrites the {@code knn} clauses of a search. Two executions of one clause can find different neighbors, so wherever several searches
+ * yield one result, each clause either lists its neighbors or is exact.
+ */
+final class NeighborClauses {
+    private static final String QUERY_TYPE = "knn";
+
+    private record Clause(String fieldName, ObjectNode parameters) {}
+
+    private NeighborClauses() {}
+
+    /** Returns whether {@code body} may have a clause, and every index node understands a rewritten one. */
+    static boolean isRewritable(JsonNode body, ReadSession session) {
+        return session.getCatalog().supports(ClusterVersion.V0_5) && body.findValue(QUERY_TYPE) != null;
+    }
+
+    /** Returns a copy of {@code body} whose clauses find the nearest documents, on every replica. */
+    static JsonNode makeExact(JsonNode body) {
+        JsonNode copy = body.deepCopy();
+        listClauses(copy).forEach(clause -> clause.parameters().put(NeighborRequest.EXACT_KEY, true));
+        return copy;
+    }
+
+    /** Returns a copy of {@code query} whose clauses choose their neighbors among the matches of {@code filter}. */
+    static JsonNode addFilter(JsonNode query, JsonNode filter) {
+        JsonNode copy = query.deepCopy();
+        List<Clause> clauses = listClauses(copy);
+        NeighborRequest.checkQueryCount(clauses.size());
+        for (Clause clause : clauses) {
+            ObjectNode parameters = clause.parameters();
+            parameters.set("filter", addFilters(parameters.get("filter"), List.of(filter)));
+        }
+        return copy;
+    }
+
+    /** Executes each clause of the parent of {@code searches} once, and returns a copy of its body that lists their neighbors. */
+    static CompletableFuture<ObjectNode> resolveNeighbors(SubSearches searches) {
+        ObjectNode copy = searches.parent().body().deepCopy();
+        List<Clause> clauses = listClauses(copy);
+        NeighborRequest.checkQueryCount(clauses.size());
+        IndexMetadata index =
+                searches.session().getCatalog().getIndex(searches.parent().indexName());
+        int shardCount = searches.session().getActiveGeneration(index).layout().shardCount();
+        return CompletableFuture.allOf(clauses.stream()
+                        .map(clause -> resolveClause(searches, clause, shardCount))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> copy);
+    }
+
+    private static CompletableFuture<Void> resolveClause(SubSearches searches, Clause clause, int shardCount) {
+        long hitCount = (long) shardCount * clause.parameters().get("k").asInt(0);
+        if (hitCount < 1 || hitCount > searches.limits().maxResultWindow()) {
+            // No search returns that many hits. The next one reports an invalid k.
+            clause.parameters().put(NeighborRequest.EXACT_KEY, true);
+            return CompletableFuture.completedFuture(null);
+        }
+        ObjectNode unboosted = clause.parameters().deepCopy().without("boost");
+        ObjectNode search = Json.MAPPER
+                .createObjectNode()
+                .put("size", hitCount)
+                .put("_source", false)
+                .put("track_total_hits", false)
+                .set("query", createQuery(QUERY_TYPE, createQuery(clause.fieldName(), unboosted)));
+        return searches.executeTransientSearch(search, new AtomicLong()).thenAccept(response -> {
+            ObjectNode scoresById = clause.parameters().putObject(NeighborRequest.NEIGHBORS_KEY);
+            response.at("/hits/hits")
+                    .forEach(hit -> scoresById.set(hit.get("_id").asString(), hit.get("_score")));
+        });
+    }
+
+    /** Omits a clause in the filter of another. A field or an aggregation may be named {@code knn}, but then has no such parameters. */
+    private static List<Clause> listClauses(JsonNode parent) {
+        List<Clause> clauses = new ArrayList<>();
+        for (JsonNode match : parent.findValues(QUERY_TYPE)) {
+            int clauseCount = clauses.size();
+            match.forEachEntry((fieldName, value) -> {
+                if (value instanceof ObjectNode parameters && parameters.has("vector") && parameters.has("k")) {
+                    clauses.add(new Clause(fieldName, parameters));
+                }
+            });
+            if (clauses.size() == clauseCount) {
+                clauses.addAll(listClauses(match));
+            }
+        }
+        return clauses;
+    }
+}
