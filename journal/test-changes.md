@@ -819,3 +819,11 @@ The other changed tests only gained cases or assertions, or follow a new name or
 ## The comparison of `rescore` with OpenSearch
 **Change.** If a generated search has the `score_mode` `avg`, which can lower scores, its first window is 50, so that it covers every generated page. Beyond the window, OpenSearch
 has [bug 888](bugs/888-rescore-pages-repeat-hits.md). `RankingTest` checks that case against the promise. The random draws are unchanged.
+
+## Partial updates and scripts in 0.5.0
+
+| test | change |
+| --- | --- |
+| `SourceMergerTest` | `0` to `-0` must now count as changed (bug 876). Three rows are new. |
+| `DottedPathResolverTest` | One row expected an array of objects to keep a longer unmapped key; it must now be refused (bug 288). The property test accepts a refusal only where its reference rule finds the cause, in under a fifth of the pairs, and a missing value only if it is an unmapped null that a dotted key has filled. |
+| `ScriptedUpdateTest` | `lat++` at 90 must name `point.lat` and the overflow (bug 879). The error of an increment of a hidden field must omit its details, instead of naming the multi-field (bug 922). |
