@@ -42,12 +42,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -137,7 +139,7 @@ public final class SimulatedChannel {
 
     public void startNode(String node) {
         if (topology.getNode(node).hasRole(Role.LOG)) {
-            startLogNode(node);
+            startLogNode(node, channel -> history.listBatches().forEach(channel::appendBatch));
             return;
         }
         RoleContext direct = network.startRole(node, Role.RELAY, settings);
@@ -285,12 +287,27 @@ public final class SimulatedChannel {
         return new CheckedShard(history, client, filter);
     }
 
-    private void startLogNode(String node) {
+    /** Starts a log node whose store has come from a snapshot, so that its channel begins at the head. */
+    public void startLogNodeAtHead(String node) {
+        List<Batch> batches = history.listBatches();
+        Tick tick = batches.reversed().stream()
+                .map(Batch::tick)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+        Catalog catalog = batches.reversed().stream()
+                .flatMap(batch -> batch.findCatalog().stream())
+                .findFirst()
+                .orElseThrow();
+        startLogNode(node, channel -> channel.resetLog(new Checkpoint(tick, catalog), history.getHeadSeqNo()));
+    }
+
+    private void startLogNode(String node, Consumer<HomeChannel> recovery) {
         RoleContext direct = wrapWithFrameDelay(network.startRole(node, Role.LOG, settings));
         RoleContext context = link == null ? direct : link.wrapContext(direct);
         HomeChannel channel = new HomeChannel(context, getDisk(node), createDiskExecutor(context), () -> {});
         channel.setLeader(node.equals(leader));
-        history.listBatches().forEach(channel::appendBatch);
+        recovery.accept(channel);
         logNodes.put(node, channel);
         context.endpoint().onRequest(BackfillRequest.class, context.loop(), (_, request) -> {
             if (staleStores.contains(node)) {

@@ -150,6 +150,22 @@ public final class SegmentLog implements AutoCloseable {
         requestFlush();
     }
 
+    /** Creates an empty segment at {@code start}, and so a hole, if that precedes every segment and {@link #hasUnusedRetention}. */
+    public void prependSegment(StartPoint start) {
+        pendingWrites.add(new SegmentStore.Write(start.afterSeqNo(), null, null, start));
+        requestFlush();
+    }
+
+    /** Returns whether the retention limits would keep records before the first segment. */
+    public boolean hasUnusedRetention() {
+        return store.hasUnusedRetention();
+    }
+
+    /** Returns the start of the segment that holds the record {@code seqNo}, or that precedes its hole. */
+    public Optional<StartPoint> findSegmentStart(long seqNo) {
+        return store.findStartBefore(seqNo).filter(start -> start.afterSeqNo() >= getServedStartSeqNo());
+    }
+
     /** Stores a batch at the start of a hole. A batch that does not continue a segment is discarded. */
     public void fillHole(Batch batch) {
         pendingWrites.add(new SegmentStore.Write(batch.firstSeqNo() - 1, null, batch));

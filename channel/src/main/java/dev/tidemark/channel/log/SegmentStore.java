@@ -29,17 +29,24 @@ final class SegmentStore {
      *
      * @param start the point before {@code batch}, for a new segment; null if the batch may only extend a segment
      * @param batch null to start a new segment
+     * @param earlierStart the start of an empty segment to create before all others, instead of any other change
      */
     record Write(
             long afterSeqNo,
             @Nullable StartPoint start,
-            @Nullable Batch batch) {}
+            @Nullable Batch batch,
+            @Nullable StartPoint earlierStart) {
+        Write(long afterSeqNo, @Nullable StartPoint start, @Nullable Batch batch) {
+            this(afterSeqNo, start, batch, null);
+        }
+    }
 
     private final Disk disk;
     private final long retentionBytes;
     private final long retentionNanos;
     private final long segmentBytes;
     private final NavigableMap<Long, SegmentFile> segments = new ConcurrentSkipListMap<>();
+    private volatile boolean hasExpiredSegment;
 
     SegmentStore(Disk disk, Settings settings) {
         this.disk = disk;
@@ -95,6 +102,9 @@ final class SegmentStore {
     /** Returns the segment to append the batch of {@code write} to, or null if there is nothing to append. */
     private @Nullable SegmentFile selectSegment(Write write, long nowNanos) {
         SegmentFile previous = findSegment(write.afterSeqNo());
+        if (write.earlierStart() != null && previous == null && !segments.isEmpty() && hasUnusedRetention()) {
+            addSegment(SegmentFile.createFile(disk, write.earlierStart(), nowNanos));
+        }
         StartPoint start = write.start();
         if (previous != null && previous.getLastSeqNo() > write.afterSeqNo()) {
             return null;
@@ -126,6 +136,7 @@ final class SegmentStore {
             if (!expired || (segment.getLastSeqNo() > minRetainedSeqNo && !(needsSpace && oversized))) {
                 return;
             }
+            hasExpiredSegment = true;
             segments.remove(segment.getStart().afterSeqNo());
             segment.deleteFiles();
             sizeBytes -= segment.getSizeBytes();
@@ -175,6 +186,17 @@ final class SegmentStore {
         Long floorKey = segments.floorKey(minRetainedSeqNo);
         return Optional.ofNullable(segments.ceilingEntry(Math.max(minimumSeqNo, floorKey == null ? 0 : floorKey)))
                 .map(entry -> entry.getValue().getStart());
+    }
+
+    /** Returns the last segment start before {@code seqNo}. */
+    Optional<StartPoint> findStartBefore(long seqNo) {
+        return Optional.ofNullable(segments.lowerEntry(seqNo))
+                .map(entry -> entry.getValue().getStart());
+    }
+
+    /** False once a segment has expired, or two logs would keep copying their oldest segments from each other. */
+    boolean hasUnusedRetention() {
+        return !hasExpiredSegment && getSizeBytes() < retentionBytes;
     }
 
     long getSizeBytes() {

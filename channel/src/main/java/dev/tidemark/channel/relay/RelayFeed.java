@@ -7,6 +7,7 @@ import dev.tidemark.channel.readpoint.RelayObserver;
 import dev.tidemark.channel.stream.HoleRepair;
 import dev.tidemark.channel.stream.InboundStream;
 import dev.tidemark.channel.stream.Publisher;
+import dev.tidemark.channel.stream.RetainedLogCopy;
 import dev.tidemark.channel.stream.StreamMessages.EndReason;
 import dev.tidemark.channel.stream.StreamMessages.StartPointRequest;
 import dev.tidemark.channel.stream.Subscriber;
@@ -53,6 +54,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     private final SlowPeerDetector slowPeerDetector;
     private final ParentSelector selector;
     private final HoleRepair repair;
+    private final RetainedLogCopy retainedLogCopy;
     private final BackfillForwarder forwarder;
     private final List<EventLoop.Timer> timers;
 
@@ -78,6 +80,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         slowPeerDetector = new SlowPeerDetector(context, log);
         selector = new ParentSelector(context, log, subscriber, observer, slowPeerDetector);
         repair = new HoleRepair(log, subscriber);
+        retainedLogCopy = new RetainedLogCopy(context, log, repair);
         forwarder = new BackfillForwarder(context, this);
         ProxiedBackfillRequest.registerHandler(context);
         timers = List.of(
@@ -111,7 +114,17 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                 gapCount,
                 selector.hasHistoryMismatch(),
                 false,
-                log.getSyncedSeqNo());
+                log.getSyncedSeqNo(),
+                listCopyingRelays());
+    }
+
+    private List<String> listCopyingRelays() {
+        return Stream.concat(
+                        listLocalSources().stream()
+                                .filter(peer -> peer.status().upstream().copiesRetainedLog())
+                                .map(peer -> peer.address().node()),
+                        Stream.of(context.node().name()).filter(_ -> upstream.copiesRetainedLog()))
+                .toList();
     }
 
     @Override
@@ -235,8 +248,14 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         }
         slowPeerDetector.checkStream(
                 findParent().filter(source -> isPeer(source.address())).orElse(null), selector.listSources());
-        upstream = describeUpstream(selection).withSlowPeers(slowPeerDetector.listSlowPeers());
+        upstream = describeUpstream(selection)
+                .withSlowPeers(slowPeerDetector.listSlowPeers())
+                .withRetainedLogCopy(retainedLogCopy.isCopying());
         repair.startRepair(upstream.pullsWanCopy() ? selector.listSources() : listLocalSources());
+        boolean voting = context.getTopology()
+                .listVotingRelays(context.node().region())
+                .contains(context.node().name());
+        retainedLogCopy.copyNextSegment(voting ? listLocalSources() : List.of());
     }
 
     private boolean isEmptyAndLocal(ParentSelector.Selection selection) {

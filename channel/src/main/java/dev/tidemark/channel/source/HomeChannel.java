@@ -8,6 +8,7 @@ import dev.tidemark.channel.log.StartPoint;
 import dev.tidemark.channel.stream.HoleRepair;
 import dev.tidemark.channel.stream.PeerMonitor;
 import dev.tidemark.channel.stream.Publisher;
+import dev.tidemark.channel.stream.RetainedLogCopy;
 import dev.tidemark.channel.stream.SendRateMonitor;
 import dev.tidemark.channel.stream.Subscriber;
 import dev.tidemark.channel.stream.Upstream;
@@ -41,6 +42,7 @@ public final class HomeChannel implements AutoCloseable {
     private final Publisher publisher;
     private final Subscriber subscriber;
     private final HoleRepair repair;
+    private final RetainedLogCopy retainedLogCopy;
     private final PeerMonitor peerMonitor;
     private final SendRateMonitor sendRateMonitor;
     private final List<EventLoop.Timer> timers;
@@ -74,6 +76,7 @@ public final class HomeChannel implements AutoCloseable {
                         .withSlowPeers(listSlowNodes()));
         subscriber = new Subscriber(context);
         repair = new HoleRepair(log, subscriber);
+        retainedLogCopy = new RetainedLogCopy(context, log, repair);
         PacedBackfillRequest.registerSource(context);
         timers = List.of(
                 context.loop().schedulePeriodically(LivenessTimeouts.POLL_INTERVAL, this::pollPeers),
@@ -186,9 +189,12 @@ public final class HomeChannel implements AutoCloseable {
     }
 
     private void repairHoles() {
-        if (log.listRanges().size() > 1) {
-            repair.startRepair(subscriber.listLiveSources(listPeerNodes(), Role.LOG));
-        }
+        List<Subscriber.Source> peers = subscriber.listLiveSources(listPeerNodes(), Role.LOG);
+        repair.startRepair(peers);
+        // The copy is not paced, so it must not share a WAN link with the live stream.
+        retainedLogCopy.copyNextSegment(peers.stream()
+                .filter(peer -> context.isInRegion(peer.address().node()))
+                .toList());
     }
 
     private static boolean isFirstOfHistory(Batch batch) {

@@ -37,13 +37,18 @@ public final class HoleRepair implements InboundStream.Sink {
                             && candidate.status().getHeadSeqNo() >= holeEndSeqNo
                             && !candidate.conflictsWith(log.getHistory(), holeEndSeqNo))
                     .findFirst();
-            if (source.isPresent() && afterSeqNo > 0) {
+            // A log that has synced nothing lists an empty range at 0, which has no segment.
+            if (source.isPresent() && log.getSyncedSeqNo() > 0) {
                 Address address = source.get().address();
                 LOG.info("repairing seqNo {} to {} from node {}", afterSeqNo + 1, holeEndSeqNo, address.node());
                 repairing = true;
                 subscriber.openStream(address, afterSeqNo, log.getHistory(), null, this);
             }
         }
+    }
+
+    boolean isRepairing() {
+        return repairing;
     }
 
     @Override

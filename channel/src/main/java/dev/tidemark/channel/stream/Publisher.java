@@ -8,6 +8,7 @@ import dev.tidemark.channel.stream.SendRateMonitor.SendRateProbe;
 import dev.tidemark.channel.stream.StreamMessages.Credit;
 import dev.tidemark.channel.stream.StreamMessages.EndReason;
 import dev.tidemark.channel.stream.StreamMessages.Refusal;
+import dev.tidemark.channel.stream.StreamMessages.SegmentStartRequest;
 import dev.tidemark.channel.stream.StreamMessages.SourceQuery;
 import dev.tidemark.channel.stream.StreamMessages.SourceStatus;
 import dev.tidemark.channel.stream.StreamMessages.StartPointRequest;
@@ -106,6 +107,12 @@ public final class Publisher implements AutoCloseable {
         endpoint.onRequest(
                 SendRateProbe.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(new Acknowledgement()));
         endpoint.onRequest(ReplayRequest.class, loop, (_, request) -> request.readPage(log));
+        endpoint.onRequest(
+                SegmentStartRequest.class,
+                loop,
+                (_, request) -> CompletableFuture.completedFuture(log.findSegmentStart(request.seqNo())
+                        .orElseThrow(() ->
+                                ApiException.unavailable("the log has no segment with seqNo " + request.seqNo()))));
         endpoint.onRequest(
                 StartPointRequest.class,
                 loop,

@@ -139,6 +139,14 @@ public final class StreamMessages {
         }
     }
 
+    /** Asks for the start of the segment that holds the record {@code seqNo}. Fails with status 503 if none does. Needs cluster version 0.5. */
+    public record SegmentStartRequest(long seqNo) implements Request<StartPoint> {
+        @Override
+        public Class<StartPoint> getResponseType() {
+            return StartPoint.class;
+        }
+    }
+
     /**
      * Asks where a stream can restart after a gap at {@code afterSeqNo}. Fails with status 503 if nowhere yet.
      *

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param registerEmpty always true, so that a relay of release 0.3.0 does not assume that the source's disk is current
  * @param slowPeers the members of the source's group that it finds slow, as in {@link PeerMonitor} and {@link SendRateMonitor}; release 0.3.0 omits it
  * @param logRegion the region of the log node, if known
+ * @param copiesRetainedLog as {@link RetainedLogCopy#isCopying} of a relay; release 0.4.0 omits it
  */
 public record Upstream(
         boolean connected,
@@ -28,7 +29,8 @@ public record Upstream(
         long reachableSeqNo,
         boolean registerEmpty,
         List<String> slowPeers,
-        @Nullable String logRegion) {
+        @Nullable String logRegion,
+        boolean copiesRetainedLog) {
     public static final Upstream NONE = new Upstream(false, false, false, Access.NONE, List.of(), 0, 0);
 
     /** From best to worst. */
@@ -64,7 +66,8 @@ public record Upstream(
                 reachableSeqNo,
                 true,
                 List.of(),
-                null);
+                null,
+                false);
     }
 
     public Upstream withSlowPeers(List<String> peers) {
@@ -78,7 +81,8 @@ public record Upstream(
                 reachableSeqNo,
                 registerEmpty,
                 peers,
-                logRegion);
+                logRegion,
+                copiesRetainedLog);
     }
 
     public Upstream withLogRegion(@Nullable String region) {
@@ -92,7 +96,23 @@ public record Upstream(
                 reachableSeqNo,
                 registerEmpty,
                 slowPeers,
-                region);
+                region,
+                copiesRetainedLog);
+    }
+
+    public Upstream withRetainedLogCopy(boolean copying) {
+        return new Upstream(
+                connected,
+                reachesLeader,
+                pullsWanCopy,
+                access,
+                path,
+                roundTripNanos,
+                reachableSeqNo,
+                registerEmpty,
+                slowPeers,
+                logRegion,
+                copying);
     }
 
     public static Upstream ofLogNode(boolean leader) {

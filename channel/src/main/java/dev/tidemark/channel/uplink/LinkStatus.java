@@ -1,6 +1,7 @@
 package dev.tidemark.channel.uplink;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyMismatch whether the parent's history conflicts with this relay's
  * @param reseeding whether a re-seed that the read point has yet to pass resolves that mismatch
  * @param syncedSeqNo the end of the received prefix that is durable, which the read point waits for
+ * @param copyingRelays the voting relays that still copy the retained log from a peer; release 0.4.0 omits it
  */
 public record LinkStatus(
         @Nullable String parentNode,
@@ -27,7 +29,12 @@ public record LinkStatus(
         long gapCount,
         boolean historyMismatch,
         boolean reseeding,
-        long syncedSeqNo) {
+        long syncedSeqNo,
+        List<String> copyingRelays) {
+    public LinkStatus {
+        copyingRelays = Objects.requireNonNullElse(copyingRelays, List.of());
+    }
+
     public LinkStatus(
             @Nullable String parentNode,
             @Nullable String parentRegion,
@@ -47,7 +54,8 @@ public record LinkStatus(
                 gapCount,
                 historyMismatch,
                 false,
-                receivedSeqNo);
+                receivedSeqNo,
+                List.of());
     }
 
     /** Returns whether the relay has another history than home, and no re-seed is replacing it. */
@@ -66,6 +74,7 @@ public record LinkStatus(
                 gapCount,
                 conflicting || superseded,
                 superseded && !conflicting,
-                syncedSeqNo);
+                syncedSeqNo,
+                copyingRelays);
     }
 }

@@ -35,6 +35,6 @@ class LeafReadinessTest {
     }
 
     private static LinkStatus createLink(String parent, long seqNo, boolean historyMismatch) {
-        return new LinkStatus(parent, null, List.of(), seqNo, 0, 0, 0, historyMismatch, false, seqNo);
+        return new LinkStatus(parent, null, List.of(), seqNo, 0, 0, 0, historyMismatch, false, seqNo, List.of());
     }
 }

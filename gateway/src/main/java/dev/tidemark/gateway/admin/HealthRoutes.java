@@ -140,6 +140,9 @@ public final class HealthRoutes {
         if (!awaitedNodes.isEmpty()) {
             problems.add("nodes " + awaitedNodes + " are down or recovering");
         }
+        if (!status.link().copyingRelays().isEmpty()) {
+            problems.add("relays " + status.link().copyingRelays() + " are copying the retained log from a peer");
+        }
         Long lagMs = point.lagMs();
         if (lagMs == null || lagMs > MAX_GREEN_LAG_MS || point.stale()) {
             problems.add("the lag is " + (lagMs == null ? "unknown" : lagMs + "ms"));

@@ -32,7 +32,7 @@ public final class ChangeRoutes {
                         context.node().region(),
                         (request, history) -> new RelayLogRead(context, request, history).fetchPage(),
                         workers),
-                new ShardProbes(),
+                new ShardProbes(context.loop()::getNanoTime),
                 new WatermarkMonitor(new RegionWaiter(reader, context.loop()), context.loop()),
                 Counter.builder("tidemark.changes.sent")
                         .description("Changes returned to consumers")

@@ -29,8 +29,10 @@ final class RelayLogRead {
     private final History history;
     private final List<String> voters;
     private final Iterator<String> relays;
-    private int answeredVoterCount;
-    private boolean gapFound;
+
+    /** The voting relays whose log has passed the requested record, and lacks it. */
+    private int gapCount;
+
     private @Nullable Throwable lastFailure;
 
     RelayLogRead(RoleContext context, BatchRequest request, History history) {
@@ -59,8 +61,7 @@ final class RelayLogRead {
                     if (failure != null) {
                         lastFailure = Futures.unwrapFailure(failure);
                     } else if (page.batches().isEmpty()) {
-                        answeredVoterCount += voters.contains(relay) ? 1 : 0;
-                        gapFound |= page.headSeqNo() > request.afterSeqNo();
+                        gapCount += voters.contains(relay) && page.headSeqNo() > request.afterSeqNo() ? 1 : 0;
                     } else if (page.epochId()
                             == history.findEpochId(page.batches().getLast().lastSeqNo())) {
                         return CompletableFuture.completedFuture(page);
@@ -72,12 +73,12 @@ final class RelayLogRead {
 
     private ApiException createError() {
         String subject = "the changes after seq_no " + request.afterSeqNo();
-        if (lastFailure instanceof ApiException error && error.getStatus() == 429) {
-            return error;
-        }
-        if (lastFailure == null && gapFound && answeredVoterCount > voters.size() / 2) {
+        if (gapCount > voters.size() / 2) {
             return ChangeCursor.createExpiredError(
                     "region [" + context.node().region() + "] does not retain " + subject);
+        }
+        if (lastFailure instanceof ApiException error && error.getStatus() == 429) {
+            return error;
         }
         return ApiException.unavailable(
                 "no relay has returned " + subject + (lastFailure == null ? "" : ": " + lastFailure.getMessage()));
