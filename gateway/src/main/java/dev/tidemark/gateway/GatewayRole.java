@@ -60,6 +60,7 @@ public final class GatewayRole implements AutoCloseable {
     /** Consumers that catch up would use every core, so they get a quarter. */
     private final ExecutorService changeWorkers = createWorkers("change-worker-", 4);
 
+    private final ChangeRoutes changes;
     private final VerifyRoutes verification;
     private final HttpServer server;
 
@@ -75,7 +76,8 @@ public final class GatewayRole implements AutoCloseable {
         SearchTasks tasks = new SearchTasks(context, workers);
         routes.addAll(new ReadRoutes(reads, protocol, tasks).listRoutes());
         routes.addAll(new WriteRoutes(context, home, reads, waiter, workers).listRoutes());
-        routes.addAll(new ChangeRoutes(context, reader, protocol, changeWorkers).listRoutes());
+        changes = new ChangeRoutes(context, reader, protocol, changeWorkers);
+        routes.addAll(changes.listRoutes());
         routes.addAll(new ClusterRoutes(context, home, reader).listRoutes());
         routes.addAll(new MonitoringRoutes(context, workers).listRoutes());
         routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol, context.settings(), workers).listRoutes());
@@ -122,6 +124,7 @@ public final class GatewayRole implements AutoCloseable {
 
     @Override
     public void close() {
+        changes.stopWaiting();
         server.close();
         verification.close();
         workers.shutdown();

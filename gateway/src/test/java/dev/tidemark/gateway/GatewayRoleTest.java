@@ -41,6 +41,7 @@ import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,6 +52,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -104,6 +106,9 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     private volatile Map<String, List<ReplicaStatus>> replicas = Map.of();
     private volatile List<String> unavailableNodes = List.of();
 
+    private volatile boolean readsSucceed;
+    private final Semaphore readCount = new Semaphore(0);
+
     private RoleContext context;
     private GatewayRole gateway;
     private RawConnection connection;
@@ -156,6 +161,25 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         assertThat(fetchReadinessStatus()).as("after it has recovered once").isEqualTo(200);
     }
 
+    @Test
+    void answersAWaitingRequestForChangesWhenItStops() throws Exception {
+        readsSucceed = true;
+        connection.sendRequest("GET /items/_changes?after_seq_no=9&wait=5m", "");
+        // The second read polls the watermark.
+        readCount.acquire(2);
+        CompletableFuture<Void> stop = CompletableFuture.runAsync(gateway::close, task -> new Thread(task).start());
+
+        assertThat(connection
+                        .readResponse()
+                        .parseJson()
+                        .required("cursor_seq_no")
+                        .asLong())
+                .isEqualTo(9);
+        connection.close();
+        stop.join();
+        startGateway();
+    }
+
     /** The gateway closes a connection after a request without a key. */
     private int fetchReadinessStatus() throws IOException {
         connection.sendText(RawConnection.formatHead("GET /_ready?cache_key=1", 0));
@@ -189,6 +213,17 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     @Override
     public <T> CompletableFuture<ReadResult<T>> read(
             FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation) {
+        if (readsSucceed) {
+            readCount.release();
+            ReadSession session = (ReadSession) Proxy.newProxyInstance(
+                    ReadSession.class.getClassLoader(),
+                    new Class<?>[] {ReadSession.class},
+                    (_, method, _) -> method.getName().equals("getCatalog") ? catalog : (Object) point.seqNo());
+            return operation
+                    .apply(session)
+                    .thenApply(value ->
+                            new ReadResult.Success<>(new ReadPoint("eu", point, catalog, lagMs, false), value));
+        }
         return CompletableFuture.completedFuture(new ReadResult.Failure<>(
                 new ReadPoint("eu", point, catalog, lagMs, false),
                 new ApiException(412, "stale_region_exception", demand.toString())));

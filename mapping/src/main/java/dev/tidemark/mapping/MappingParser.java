@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -200,20 +199,19 @@ final class MappingParser {
 
     private FieldMapping parseLeaf(String name, JsonObjectReader reader) {
         String type = reader.getString("type");
+        FieldType fieldType = FieldType.findType(type)
+                .orElseThrow(() -> reader.createError("has the unsupported field type [" + type + "]"));
         FieldMapping field;
         try {
-            field = switch (type) {
-                case "text" -> new TextMapping(name, reader, analyzers);
-                case "keyword" -> new KeywordMapping(name, reader, analyzers);
-                case "geo_point" -> new GeoPointMapping(name, reader, indexingVersion);
-                case VectorMapping.TYPE_NAME -> new VectorMapping(name, reader);
-                case RankFeatureMapping.TYPE_NAME -> new RankFeatureMapping(name, reader);
-                case NumericMapping.SCALED_FLOAT ->
-                    new NumericMapping(name, NumericType.DOUBLE, reader, indexingVersion);
-                case "long", "integer", "short", "byte", "double", "float", "date", "boolean" ->
-                    new NumericMapping(
-                            name, NumericType.valueOf(type.toUpperCase(Locale.ROOT)), reader, indexingVersion);
-                default -> throw reader.createError("has the unsupported field type [" + type + "]");
+            field = switch (fieldType) {
+                case TEXT -> new TextMapping(name, reader, analyzers);
+                case KEYWORD -> new KeywordMapping(name, reader, analyzers);
+                case GEO_POINT -> new GeoPointMapping(name, reader, indexingVersion);
+                case KNN_VECTOR -> new VectorMapping(name, reader);
+                case RANK_FEATURE -> new RankFeatureMapping(name, reader);
+                case SCALED_FLOAT -> new NumericMapping(name, NumericType.DOUBLE, reader, indexingVersion);
+                case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, DATE, BOOLEAN ->
+                    new NumericMapping(name, NumericType.valueOf(fieldType.name()), reader, indexingVersion);
             };
         } catch (IllegalArgumentException e) {
             throw reader.createError(String.valueOf(e.getMessage()));

@@ -60,7 +60,9 @@ final class ChangePoll {
             case ReadResult.Success<ChangePage>(ReadPoint point, ChangePage page) -> {
                 Duration remainingTime =
                         Duration.ofNanos(deadlineNanos - feed.context().loop().getNanoTime());
-                if (page.getChangeCount() == 0 && remainingTime.isPositive()) {
+                if (page.getChangeCount() == 0
+                        && remainingTime.isPositive()
+                        && !feed.monitor().isStopped()) {
                     ChangeCursor cursor = page.getCursor();
                     awaitStep(feed.monitor().awaitAdvance(cursor.seqNo(), remainingTime), _ -> readPage(cursor));
                 } else {

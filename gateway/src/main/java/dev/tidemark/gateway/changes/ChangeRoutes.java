@@ -46,6 +46,11 @@ public final class ChangeRoutes {
         return List.of(Route.of("GET /{index}/_changes", Access.READ, ChangeQuery.PARAMETERS, this::readChanges));
     }
 
+    /** Answers the waiting requests with their cursors, because a stopping server does not outlast their {@code wait}. */
+    public void stopWaiting() {
+        feed.monitor().stopWaiting();
+    }
+
     private CompletableFuture<RestResponse> readChanges(RestRequest request) {
         ChangePoll poll = new ChangePoll(feed, request);
         if (!permits.tryAcquire()) {

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /** A batch of the log as a relay has sent it, with the visible fields of each index before and within it. Immutable. */
 final class FetchedBatch {
-    private static final int OVERHEAD_BYTES = 256;
+    private static final long OVERHEAD_BYTES = 256;
 
     /** A decoded record with its id, and its header in the buffer of a {@link ChangeBatch} and in the copy of that. */
     private static final int RENDERING_BYTES_PER_RECORD = 384;

@@ -13,6 +13,8 @@ final class WatermarkMonitor {
     private final RegionWaiter region;
     private final EventLoop loop;
 
+    private volatile boolean stopped;
+
     // Confined to the loop.
     private final IdentityHashMap<CompletableFuture<Void>, Long> seqNosByWaiter = new IdentityHashMap<>();
     private long watermark;
@@ -35,7 +37,9 @@ final class WatermarkMonitor {
                         seqNosByWaiter.remove(waiter);
                     },
                     loop);
-            if (!polling) {
+            if (stopped) {
+                waiter.complete(null);
+            } else if (!polling) {
                 watermark = 0;
                 pollWatermark();
             } else if (watermark > seqNo) {
@@ -43,6 +47,16 @@ final class WatermarkMonitor {
             }
         });
         return waiter;
+    }
+
+    /** Ends every present and later wait. */
+    void stopWaiting() {
+        stopped = true;
+        loop.execute(() -> seqNosByWaiter.keySet().forEach(waiter -> waiter.complete(null)));
+    }
+
+    boolean isStopped() {
+        return stopped;
     }
 
     private void pollWatermark() {

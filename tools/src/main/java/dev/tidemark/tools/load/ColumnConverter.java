@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.DecimalNode;
 import tools.jackson.databind.node.LongNode;
 import tools.jackson.databind.node.StringNode;
 
@@ -191,6 +192,9 @@ record ColumnConverter(
         String text = value.asString();
         if ((ISO_DATE.matcher(text).matches() && !ValueFormats.swapsDayAndMonth(datePattern, "uuuu-M-d"))
                 || (!canRead(value) && !type.equals("geo_point"))) {
+            if (SERVER_NUMBER.matcher(text.strip()).matches()) {
+                checkPrecision(DecimalNode.valueOf(new BigDecimal(text.strip())));
+            }
             return value;
         }
         JsonNode converted = convertCell(text);

@@ -171,6 +171,9 @@ public final class DocumentReader {
             return new Document(row.lineNumber(), getId(source), getVersion(source), externalVersion, exportedSource);
         }
         Document document = new Document(row.lineNumber(), getId(source), getVersion(source), null, source);
+        if (idField != null) {
+            converter.checkId(idField, document.id());
+        }
         converter.convertSource(source.remove(METADATA_FIELDS));
         return document;
     }

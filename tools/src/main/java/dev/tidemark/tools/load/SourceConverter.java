@@ -22,6 +22,10 @@ import tools.jackson.databind.node.ObjectNode;
 final class SourceConverter {
     private static final int MAX_REPORTED_FIELDS = 1_000;
     private static final Pattern ZERO_FRACTION = Pattern.compile("(-?\\d+)\\.00?");
+    private static final Pattern SPREADSHEET_EXPONENT = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+
+    /** What databases and spreadsheets write for a null. The other missing values, such as NA, are also plausible strings. */
+    private static final Set<String> NULL_CELLS = Set.of("NULL", "null", "N/A", "#N/A", "\\N");
 
     private final InputFile file;
     private final Consumer<String> log;
@@ -108,6 +112,19 @@ final class SourceConverter {
                 ? Optional.empty()
                 : Optional.of("[" + value.asString() + "] has another currency than the earlier values in ["
                         + firstSymbol + "]; give the currency its own field, or map this one as keyword");
+    }
+
+    /** Throws {@link IllegalArgumentException} if different rows may have {@code text} in place of their ids. */
+    void checkId(String path, String text) {
+        if (SPREADSHEET_EXPONENT.matcher(text).matches()) {
+            throw new IllegalArgumentException(
+                    "the id [" + text + "] is a rounded number; save the field [" + path + "] with all of its digits");
+        }
+        if (convertersByPath.containsKey(path)
+                ? ColumnConverter.isMissingValue(text)
+                : file.isCsv() && NULL_CELLS.contains(text)) {
+            throw new IllegalArgumentException("the id field [" + path + "] has the missing value [" + text + "]");
+        }
     }
 
     /** Drops the fraction of a value such as {@code 1.0} in an integer field. Other notations, such as {@code 12E3}, may be codes. */

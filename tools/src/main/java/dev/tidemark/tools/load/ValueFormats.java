@@ -7,6 +7,7 @@ import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.Year;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -61,6 +62,8 @@ final class ValueFormats {
 
     private static final Pattern THREE_INTEGERS = Pattern.compile("[-+\\d ]+(,[-+\\d ]+){2}");
     private static final Pattern DECIMAL_COMMA = Pattern.compile("[^.]*\\d,\\d[^.]*");
+
+    private static final int MAX_FUTURE_YEAR_COUNT = 20;
 
     private ValueFormats() {}
 
@@ -170,7 +173,7 @@ final class ValueFormats {
         }
         try {
             TemporalAccessor parsed = format.parse(text);
-            LocalDate date = LocalDate.from(parsed);
+            LocalDate date = resolveCentury(LocalDate.from(parsed), text);
             LocalTime time = parsed.query(TemporalQueries.localTime());
             if (time == null
                     && Stream.of(ChronoField.values())
@@ -191,6 +194,13 @@ final class ValueFormats {
         } catch (DateTimeException e) {
             return Optional.empty();
         }
+    }
+
+    /** A pattern reads a two-digit year as 20yy. One that is then far in the future belongs to the previous century. */
+    private static LocalDate resolveCentury(LocalDate date, String text) {
+        boolean isPastCentury = date.getYear() > Year.now(ZoneOffset.UTC).getValue() + MAX_FUTURE_YEAR_COUNT
+                && !text.contains(Integer.toString(date.getYear()));
+        return isPastCentury ? date.minusYears(100) : date;
     }
 
     /** Keeps the text for the server, unless that may take the digits after a decimal comma for the next coordinate. */

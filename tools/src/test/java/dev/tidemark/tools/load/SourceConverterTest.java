@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,9 @@ class SourceConverterTest {
             'type':'scaled_float','scaling_factor':100; ; N/A; {}
             'type':'scaled_float','scaling_factor':100; ; 0.30000000000000004; {'value':0.30000000000000004}
             'type':'scaled_float','scaling_factor':100; --decimal-separator=point; 19.999; would be rounded
+            'type':'date'; --date-format=dd.MM.yy; 31.12.99; {'value':'1999-12-31'}
+            'type':'date'; --date-format=dd.MM.yy; 31.12.30; {'value':'2030-12-31'}
+            'type':'date'; --date-format=dd.MM.yy; 31.12.2099; {'value':'2099-12-31'}
             'type':'rank_feature'; --decimal-separator=point; 1,200; {'value':1200}
             'type':'float'; ; 16777217; more digits than the type float
             'type':'float'; ; 0.123456789; {'value':0.123456789}
@@ -65,6 +69,26 @@ class SourceConverterTest {
         assertThat(convertRow(mapping, option, "{\"_id\":1,\"value\":\"" + text + "\"}"))
                 .contains(expected);
         assertThat(convertRow(mapping, option, "_id;value\n1;N/A")).isEqualTo("{}");
+    }
+
+    @Test
+    void rejectsAFractionThatOnlyTheServerWouldRead() throws IOException {
+        assertThat(convertRow("'type':'integer'", null, "{\"_id\":1,\"value\":[\"3,00\",\"4,00\",\"2.5\"]}"))
+                .contains("has a fraction");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "long, NA, missing value",
+        "long, 1.23457E+15, rounded number",
+        "keyword, 1.23457E+15, rounded number",
+        "keyword, NULL, missing value",
+        "keyword, NA, {",
+        "keyword, 12E3, {"
+    })
+    void rejectsAnIdThatSeveralRowsMayShare(String type, String id, String expected) throws IOException {
+        assertThat(convertRow("'type':'" + type + "'", "--id-field=value", "title;value\nlamp;" + id))
+                .contains(expected);
     }
 
     /** Returns the source with single quotes, or the reason for its rejection. */
