@@ -35,6 +35,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class FeedReader {
     /**
+     * Any listed documents, and then changes.
+     *
      * @param lines NDJSON
      * @param position the consumer's, once it has handled {@code lines}
      * @param isCurrent whether no document or change remains at the region's watermark
