@@ -1,0 +1,11 @@
+# 1063. A stopping gateway closed the connections of waiting consumers
+
+**Found by** an independent model tester of clients, on real processes.
+
+**How it showed.** A request with `wait=2m` failed after SIGTERM, although a restart must fail no request.
+
+**Cause.** The server waits 15 s for its requests, and nothing ended a longer wait.
+
+**Fix.** The gateway ends every wait before it stops its server, so each consumer gets its cursor. It costs nothing.
+
+**Test.** `GatewayRoleTest.answersAWaitingRequestForChangesWhenItStops`.
