@@ -827,3 +827,13 @@ has [bug 888](bugs/888-rescore-pages-repeat-hits.md). `RankingTest` checks that 
 | `SourceMergerTest` | `0` to `-0` must now count as changed (bug 876). Three rows are new. |
 | `DottedPathResolverTest` | One row expected an array of objects to keep a longer unmapped key; it must now be refused (bug 288). The property test accepts a refusal only where its reference rule finds the cause, in under a fifth of the pairs, and a missing value only if it is an unmapped null that a dotted key has filled. |
 | `ScriptedUpdateTest` | `lat++` at 90 must name `point.lat` and the overflow (bug 879). The error of an increment of a hidden field must omit its details, instead of naming the multi-field (bug 922). |
+
+## The change feed's command and hidden fields
+
+| test | change |
+| --- | --- |
+| `ChangeFeedIT.hidesFieldsThatAreOrWereHidden` | Replaced by `expiresPositionsOfOtherHiddenFields`. By bug 910, a read across the exposure of a field gets 410 in place of 200 without that field. The new test still checks that neither an earlier nor a later hidden value is returned, also under `_source=later`. |
+| `ChangeFeedIT.printsDocumentsAndResumesAtTheCursorFile` | Stricter. It reads through `--exec`, by bug 908, and adds a failed consumer and an update. |
+| `changes_pipeline_crash_skips_changes`, `changes_from_start_restart_misses_deletes`, `changes_command_alters_unpaired_surrogate` | The tester's scripts, with `--exec` in place of the pipe. The first also checks that consumers do not overlap. The second no longer accepts a failed second run, and compares whole sources. |
+| `feed_campaign` | Stricter. The command's first listing is under faults too, its consumer is killed, a 410 no longer skips the comparison, and its stream must have every saved write. |
+| `examples/postgresql/test.sh` | Two more steps. A trigger in place of a rule records the sent rows, because PostgreSQL refuses that rule for a `DELETE` in `WITH`. |
