@@ -18,15 +18,13 @@ public final class Json {
             StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build();
 
     /** For JSON that clients send and receive. Rejects duplicate keys, as OpenSearch does. */
-    public static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+    public static final JsonMapper MAPPER = JsonMapper.builder(new NameBoundedJsonFactory(JsonFactory.builder()
                     .recyclerPool(JsonRecyclerPools.threadLocalPool())
-                    .streamReadConstraints(UNLIMITED_STRINGS)
                     // A response wraps stored values, which can be as deep as the parser allows.
                     .streamWriteConstraints(StreamWriteConstraints.builder()
                             .maxNestingDepth(2 * UNLIMITED_STRINGS.getMaxNestingDepth())
                             .build())
-                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                    .build())
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)))
             .build();
 
     /**

@@ -22,7 +22,7 @@ public final class DeletedRetention {
     static Duration readRetention(JsonObjectReader settings) {
         String text = settings.findShortString(SETTING_NAME);
         try {
-            return text == null ? Duration.ofHours(24) : Units.parseDuration(text);
+            return text == null ? Duration.ofHours(24) : Units.parseRetention(text);
         } catch (IllegalArgumentException e) {
             throw settings.createError("has an invalid [" + SETTING_NAME + "]: " + e.getMessage());
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.mapping;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.NameBoundedJsonFactory;
 import dev.tidemark.mapping.ObjectMapping.Dynamic;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
@@ -86,13 +86,9 @@ final class SourceParser {
 
     private static JsonMapper createMapper(boolean rejectDuplicateKeys) {
         // Responses embed the source as it is, so it must be UTF-8 without a byte-order mark.
-        JsonFactory factory = JsonFactory.builder()
+        JsonFactory factory = new NameBoundedJsonFactory(JsonFactory.builder()
                 .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-                .streamReadConstraints(StreamReadConstraints.builder()
-                        .maxStringLength(Integer.MAX_VALUE)
-                        .build())
-                .configure(StreamReadFeature.STRICT_DUPLICATE_DETECTION, rejectDuplicateKeys)
-                .build();
+                .configure(StreamReadFeature.STRICT_DUPLICATE_DETECTION, rejectDuplicateKeys));
         return JsonMapper.builder(factory)
                 .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .build();

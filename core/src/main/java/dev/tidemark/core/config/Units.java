@@ -31,6 +31,27 @@ public final class Units {
         return text.equals("0") ? Duration.ZERO : Duration.ofNanos(parseQuantity(text, NANOS_PER_UNIT));
     }
 
+    /** Parses how long something is kept. As in date math, {@code M} is a month, which here has 31 days. */
+    public static Duration parseRetention(String text) {
+        return hasMonthUnit(text)
+                ? Duration.ofNanos(
+                        parseQuantity(text, Map.of("m", Duration.ofDays(31).toNanos())))
+                : parseDuration(text);
+    }
+
+    /** Parses a distance between dates, in which {@code M} would be a month, and so has no fixed length. */
+    public static Duration parseDateDistance(String text) {
+        if (hasMonthUnit(text)) {
+            throw new IllegalArgumentException(
+                    "the unit [M] of [" + text + "] has no fixed length; use [d] for days, or [m] for minutes");
+        }
+        return parseDuration(text);
+    }
+
+    private static boolean hasMonthUnit(String text) {
+        return text.strip().endsWith("M");
+    }
+
     public static long parseBytes(String text) {
         return parseQuantity(text, BYTES_PER_UNIT);
     }

@@ -7,7 +7,8 @@ import java.time.Duration;
 /** The cluster settings of the channel. */
 public final class ChannelSettings {
     public static final Setting<Long> RETENTION_BYTES = Setting.ofBytes("channel.retention_bytes", "10gb");
-    public static final Setting<Duration> RETENTION_TIME = Setting.ofDuration("channel.retention_time", "6h");
+    public static final Setting<Duration> RETENTION_TIME =
+            new Setting<>("channel.retention_time", "6h", Units::parseRetention);
 
     /** The most bits per second that backfills take from each link, or 0 for no limit. Can change at run time. */
     public static final Setting<Long> BACKFILL_MAX_RATE =

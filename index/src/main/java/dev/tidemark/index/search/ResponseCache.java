@@ -4,6 +4,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.protocol.shard.ShardSearchResponse;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -35,10 +36,14 @@ final class ResponseCache {
         }
     }
 
-    /** An entry refers to no reader, so it keeps no tick's documents reachable. */
+    /** An entry refers to no reader, so it keeps no tick's documents reachable, and only weakly to its layout, which can take megabytes. */
     @SuppressWarnings("ArrayRecordComponent")
     private record Entry(
-            int hash, long[] readerIds, Layout layout, ShardSearchRequest request, ShardSearchResponse response) {
+            int hash,
+            long[] readerIds,
+            WeakReference<Layout> layout,
+            ShardSearchRequest request,
+            ShardSearchResponse response) {
         boolean hasRequest(ShardSearchRequest other) {
             return request.exhaustive() == other.exhaustive()
                     && request.shards().equals(other.shards())
@@ -76,13 +81,13 @@ final class ResponseCache {
                     && entry.hash() == hash
                     && Arrays.equals(entry.readerIds(), readerIds)
                     && entry.hasRequest(request)
-                    && Objects.equals(entry.layout(), layout)) {
+                    && Objects.equals(entry.layout().get(), layout)) {
                 hitCount.increment();
                 return entry.response();
             }
         }
         ShardSearchResponse response = search.get();
-        maybeStoreEntry(new Entry(hash, readerIds, layout, request, response));
+        maybeStoreEntry(new Entry(hash, readerIds, new WeakReference<>(layout), request, response));
         return response;
     }
 

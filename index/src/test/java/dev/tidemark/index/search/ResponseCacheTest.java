@@ -10,7 +10,9 @@ import dev.tidemark.mapping.Layouts;
 import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.protocol.shard.ShardSearchResponse;
 import dev.tidemark.query.SourceFilter;
+import java.lang.ref.WeakReference;
 import java.util.List;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,5 +89,19 @@ class ResponseCacheTest {
         hitByteCount = 4 << 10;
         repeatSearch(BODY);
         assertThat(cache.getHitCount()).isZero();
+    }
+
+    @Test
+    void keepsNoLayoutReachable() {
+        layout = new Layout(1, 0, false, "{}", "{}");
+        WeakReference<Layout> reference = new WeakReference<>(layout);
+        repeatSearch(BODY);
+        layout = RandomShards.LAYOUT;
+
+        Awaitility.await().until(() -> {
+            System.gc();
+            return reference.get() == null;
+        });
+        assertThat(cache.getHitCount()).isOne();
     }
 }

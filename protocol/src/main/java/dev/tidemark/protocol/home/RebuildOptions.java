@@ -40,7 +40,7 @@ public record RebuildOptions(
         List<String> confirmedFields = extractConfirmedFields(body);
         Duration keepPrevious;
         try {
-            keepPrevious = Units.parseDuration(new JsonObjectReader(body, "rebuild", "illegal_argument_exception")
+            keepPrevious = Units.parseRetention(new JsonObjectReader(body, "rebuild", "illegal_argument_exception")
                     .getString("keep_previous", "0s"));
         } catch (IllegalArgumentException e) {
             throw ApiException.illegalArgument("invalid [keep_previous]: " + e.getMessage());

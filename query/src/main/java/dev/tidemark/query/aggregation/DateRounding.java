@@ -65,7 +65,7 @@ public record DateRounding(
             default ->
                 keys.contains("calendar_interval")
                         ? 0
-                        : Units.parseDuration(interval).toMillis();
+                        : Units.parseDateDistance(interval).toMillis();
         };
         if (intervalMillis == 0) {
             throw new IllegalArgumentException("invalid [" + keys.getFirst() + "] value [" + interval + "]");
@@ -83,7 +83,7 @@ public record DateRounding(
         if (text.matches("-?\\d{1,15}")) {
             return Long.parseLong(text);
         }
-        long millis = Units.parseDuration(text.replaceFirst("^[-+]", "")).toMillis();
+        long millis = Units.parseDateDistance(text.replaceFirst("^[-+]", "")).toMillis();
         return text.startsWith("-") ? -millis : millis;
     }
 

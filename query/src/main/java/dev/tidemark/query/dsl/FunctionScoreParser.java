@@ -159,7 +159,7 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
                 long millis = new DateMath(date.getDateFormat(), ZoneOffset.UTC, nowMillis)
                         .evaluateMillis(reader.getString("origin", "now"), false);
                 origin = new DecayFunction.NumericOrigin(NumericType.DATE, (double) millis);
-                distanceParser = text -> (double) Units.parseDuration(text).toMillis();
+                distanceParser = text -> (double) Units.parseDateDistance(text).toMillis();
             }
             case NumericMapping number
             when number.getType() != NumericType.BOOLEAN -> {

@@ -4,9 +4,9 @@ import dev.tidemark.mapping.NestedMapping;
 import dev.tidemark.mapping.NestedObjects;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import org.apache.lucene.index.BinaryDocValues;
-import org.apache.lucene.index.DocValues;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -17,8 +17,10 @@ import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BytesRefHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ public final class NestedQuery extends Query {
     private final Query query;
     private final ScoreAggregate aggregate;
     private final NestedCandidates candidates;
+
+    /** All shards of a search share these. */
+    private final Map<TermInSetQuery, BytesRefHash> termSets = new ConcurrentHashMap<>();
 
     /** The values of {@code score_mode}. */
     enum ScoreAggregate {
@@ -62,7 +67,7 @@ public final class NestedQuery extends Query {
             case NONE -> 0;
             case SUM -> Float.NaN;
             case AVG, MAX, MIN ->
-                new ObjectScorers(nested, searcher)
+                new ObjectScorers(nested, searcher, termSets)
                         .compileQuery(query, boost, true)
                         .constantScore();
         };
@@ -72,7 +77,7 @@ public final class NestedQuery extends Query {
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
         ShardSearcher shard = (ShardSearcher) searcher;
         ScoreAggregate usedAggregate = scoreMode.needsScores() ? aggregate : ScoreAggregate.NONE;
-        ObjectScorers compiler = new ObjectScorers(nested, shard);
+        ObjectScorers compiler = new ObjectScorers(nested, shard, termSets);
         ObjectScorers.ObjectScorer objectScorer = compiler.compileQuery(
                         query, boost, usedAggregate != ScoreAggregate.NONE)
                 .scorer();
@@ -82,15 +87,19 @@ public final class NestedQuery extends Query {
                 return new DefaultScorerSupplier(createScorer(leaf));
             }
 
-            private DocumentScorer createScorer(LeafReaderContext leaf) throws IOException {
+            private DocumentScorer createScorer(LeafReaderContext leaf) {
                 return new DocumentScorer(
-                        DocValues.getBinary(leaf.reader(), nested.getPath()), objectScorer, compiler, usedAggregate);
+                        DocIdSetIterator.all(leaf.reader().maxDoc()),
+                        shard.getObjectReaders().getReader(leaf.reader(), nested.getPath()),
+                        objectScorer,
+                        compiler,
+                        usedAggregate);
             }
 
             @Override
             public Explanation explain(LeafReaderContext leaf, int docId) throws IOException {
                 DocumentScorer scorer = createScorer(leaf);
-                return scorer.values.advanceExact(docId) && scorer.scoreObjects()
+                return scorer.scoreObjects(docId)
                         ? Explanation.match(scorer.score(), NestedQuery.this.toString())
                         : Explanation.noMatch("no object matches " + NestedQuery.this);
             }
@@ -126,27 +135,27 @@ public final class NestedQuery extends Query {
     }
 
     private static final class DocumentScorer extends Scorer {
-        private final BinaryDocValues values;
+        private final SharedObjectReaders.ObjectReader reader;
         private final ObjectScorers.ObjectScorer objectScorer;
         private final ObjectScorers compiler;
         private final ScoreAggregate aggregate;
-        private final NestedObjects objects = new NestedObjects();
         private final TwoPhaseIterator matches;
         private float score;
 
         DocumentScorer(
-                BinaryDocValues values,
+                DocIdSetIterator docIds,
+                SharedObjectReaders.ObjectReader reader,
                 ObjectScorers.ObjectScorer objectScorer,
                 ObjectScorers compiler,
                 ScoreAggregate aggregate) {
-            this.values = values;
+            this.reader = reader;
             this.objectScorer = objectScorer;
             this.compiler = compiler;
             this.aggregate = aggregate;
-            matches = new TwoPhaseIterator(values) {
+            matches = new TwoPhaseIterator(docIds) {
                 @Override
                 public boolean matches() throws IOException {
-                    return scoreObjects();
+                    return scoreObjects(approximation.docID());
                 }
 
                 @Override
@@ -156,9 +165,12 @@ public final class NestedQuery extends Query {
             };
         }
 
-        /** Returns whether the current document matches. */
-        private boolean scoreObjects() throws IOException {
-            objects.resetCursor(values.binaryValue());
+        /** Returns whether {@code docId} matches. */
+        private boolean scoreObjects(int docId) throws IOException {
+            NestedObjects objects = reader.readObjects(docId);
+            if (objects == null) {
+                return false;
+            }
             int matchCount = 0;
             double total = 0;
             while (objects.advanceObject()) {
@@ -191,7 +203,7 @@ public final class NestedQuery extends Query {
 
         @Override
         public int docID() {
-            return values.docID();
+            return matches.approximation().docID();
         }
 
         @Override

@@ -6,14 +6,13 @@ import dev.tidemark.mapping.NumericMapping;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -34,6 +33,7 @@ import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
 import org.apache.lucene.util.BytesRefIterator;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.StringHelper;
@@ -47,6 +47,7 @@ final class ObjectScorers {
 
     private final NestedMapping nested;
     private final ShardSearcher searcher;
+    private final Map<TermInSetQuery, BytesRefHash> termSets;
     private int clauseCount;
     private long uncheckedWork;
 
@@ -58,7 +59,9 @@ final class ObjectScorers {
     /** {@code constantScore} is NaN unless every match has it. */
     record Clause(ObjectScorer scorer, float constantScore) {}
 
-    ObjectScorers(NestedMapping nested, ShardSearcher searcher) {
+    /** {@code termSets} is a thread-safe cache. */
+    ObjectScorers(NestedMapping nested, ShardSearcher searcher, Map<TermInSetQuery, BytesRefHash> termSets) {
+        this.termSets = termSets;
         this.nested = nested;
         this.searcher = searcher;
     }
@@ -109,7 +112,10 @@ final class ObjectScorers {
             case TermQuery term -> compileSynonyms(List.of(term.getTerm()), boost, scored);
             case SynonymQuery synonyms -> compileSynonyms(synonyms.getTerms(), boost, scored);
             case PhraseQuery phrase -> compilePhrase(phrase, boost, scored);
-            case TermInSetQuery terms -> compileTermTest(terms.getField(), collectTerms(terms)::contains, score);
+            case TermInSetQuery terms -> {
+                BytesRefHash termSet = getTermSet(terms);
+                yield compileTermTest(terms.getField(), term -> termSet.find(term) >= 0, score);
+            }
             case PrefixQuery prefix ->
                 compileTermTest(
                         prefix.getField(),
@@ -229,11 +235,17 @@ final class ObjectScorers {
         return new Clause(scorer, score);
     }
 
-    private static Set<BytesRef> collectTerms(TermInSetQuery query) throws IOException {
-        Set<BytesRef> terms = new HashSet<>();
-        BytesRefIterator iterator = query.getBytesRefIterator();
-        for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
-            terms.add(BytesRef.deepCopyOf(term));
+    private BytesRefHash getTermSet(TermInSetQuery query) throws IOException {
+        BytesRefHash terms = termSets.get(query);
+        if (terms == null) {
+            terms = new BytesRefHash();
+            BytesRefIterator iterator = query.getBytesRefIterator();
+            for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
+                if (term.length <= IndexWriter.MAX_TERM_LENGTH) {
+                    terms.add(term);
+                }
+            }
+            termSets.put(query, terms);
         }
         return terms;
     }

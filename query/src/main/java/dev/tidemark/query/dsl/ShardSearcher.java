@@ -6,15 +6,24 @@ import org.apache.lucene.index.IndexReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
 
 /** The terms and statistics of one shard, from which a {@link ShardDependentQuery} is expanded. */
 public abstract class ShardSearcher extends IndexSearcher {
     /** A term and its similarity, as in Lucene's {@code FuzzyQuery}. */
     public record SimilarTerm(Term term, float similarity) {}
 
-    protected ShardSearcher(IndexReaderContext context) {
+    private final SharedObjectReaders objectReaders;
+
+    /** {@code parent} is null, or another searcher of the same shard in the same search. */
+    protected ShardSearcher(IndexReaderContext context, @Nullable ShardSearcher parent) {
         // With an executor, Lucene does not group the segments into slices at once.
         super(context, Runnable::run);
+        objectReaders = parent == null ? new SharedObjectReaders() : parent.objectReaders;
+    }
+
+    SharedObjectReaders getObjectReaders() {
+        return objectReaders;
     }
 
     /** Returns the number of tokens in the field of all live documents, or 1 if there is none. */

@@ -46,6 +46,8 @@ public class LiveSearcher extends ShardSearcher {
         }
     };
 
+    private static final int MAX_RETAINED_COUNTED_TERM_COUNT = 256;
+
     private final CachedShard shard;
     private final Map<Term, ShardTerm> terms;
     private final Queue<ShardTerm> pendingTerms = new ArrayDeque<>();
@@ -54,12 +56,12 @@ public class LiveSearcher extends ShardSearcher {
 
     /** {@code deadlineCheck} runs before each count, and may throw. */
     public LiveSearcher(IndexSearcher base, CachedShard shard, Runnable deadlineCheck) {
-        this(base, shard, deadlineCheck, new HashMap<>());
+        this(base, shard, deadlineCheck, null);
     }
 
-    private LiveSearcher(IndexSearcher base, CachedShard shard, Runnable deadlineCheck, Map<Term, ShardTerm> terms) {
-        super(base.getTopReaderContext());
-        this.terms = terms;
+    private LiveSearcher(IndexSearcher base, CachedShard shard, Runnable deadlineCheck, @Nullable LiveSearcher parent) {
+        super(base.getTopReaderContext(), parent);
+        terms = parent == null ? new HashMap<>() : parent.terms;
         this.shard = shard;
         this.deadlineCheck = deadlineCheck;
         setQueryCache(null);
@@ -108,9 +110,24 @@ public class LiveSearcher extends ShardSearcher {
         return shard.getCache().liveTotals.computePivot(getSegments(), fieldName, deadlineCheck);
     }
 
-    /** All terms are pending before the first is counted, so their lookups overlap. */
+    /** A long list has the candidates of a query, of which it uses few. Temporary searchers count those, so that this one retains none. */
     @Override
     public int[] countLiveDocuments(List<Term> countedTerms) throws IOException {
+        if (countedTerms.size() <= MAX_RETAINED_COUNTED_TERM_COUNT) {
+            return countBatch(countedTerms);
+        }
+        int[] counts = new int[countedTerms.size()];
+        for (int start = 0; start < counts.length; start += MAX_RETAINED_COUNTED_TERM_COUNT) {
+            int end = Math.min(counts.length, start + MAX_RETAINED_COUNTED_TERM_COUNT);
+            int[] batchCounts =
+                    new LiveSearcher(this, shard, deadlineCheck).countBatch(countedTerms.subList(start, end));
+            System.arraycopy(batchCounts, 0, counts, start, batchCounts.length);
+        }
+        return counts;
+    }
+
+    /** All terms are pending before the first is counted, so their lookups overlap. */
+    private int[] countBatch(List<Term> countedTerms) throws IOException {
         for (Term term : countedTerms) {
             findTerm(term);
         }
@@ -155,7 +172,7 @@ public class LiveSearcher extends ShardSearcher {
     }
 
     public LeafWeight createCachedWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
-        IndexSearcher searcher = new LiveSearcher(new IndexSearcher(getCachedReader()), shard, deadlineCheck, terms);
+        IndexSearcher searcher = new LiveSearcher(new IndexSearcher(getCachedReader()), shard, deadlineCheck, this);
         return new LeafWeight(
                 searcher.createWeight(query, scoreMode, boost), searcher.getLeafContexts(), deadlineCheck);
     }

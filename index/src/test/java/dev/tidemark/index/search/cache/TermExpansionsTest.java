@@ -6,6 +6,7 @@ import dev.tidemark.index.paths.ForcedPaths;
 import dev.tidemark.index.postings.MixedPostingsCodec;
 import dev.tidemark.query.dsl.ShardSearcher.SimilarTerm;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.StringHelper;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +34,34 @@ class TermExpansionsTest {
     private static final List<String> CHARACTERS = List.of("a", "b", "c", "d", "é", "я", "中", "😀");
 
     private final Random random = new Random(1);
+
+    @Test
+    void retainsNoneOfManyCountedTerms(@TempDir Path directory) throws IOException {
+        try (IndexWriter writer = new IndexWriter(new MMapDirectory(directory), new IndexWriterConfig())) {
+            writer.addDocument(List.of(new StringField("word", "999", Field.Store.NO)));
+            try (DirectoryReader reader = DirectoryReader.open(writer)) {
+                IndexSearcher base = new IndexSearcher(reader);
+                SegmentCache cache = new SegmentCache(ForcedPaths.createDisabledManager());
+                LiveSearcher searcher =
+                        new LiveSearcher(base, new CachedShard(cache, 1, base, _ -> false, _ -> {}), () -> {});
+                List<Term> terms = new ArrayList<>();
+                for (int number = 0; number < 1000; number++) {
+                    terms.add(new Term("word", Integer.toString(number)));
+                }
+                WeakReference<Term> reference = new WeakReference<>(terms.getFirst());
+
+                assertThat(searcher.countLiveDocuments(terms)).startsWith(0).endsWith(0, 1);
+                terms.clear();
+
+                Awaitility.await().until(() -> {
+                    System.gc();
+                    return reference.get() == null;
+                });
+                assertThat(searcher.countLiveDocuments(List.of(new Term("word", "999"))))
+                        .containsExactly(1);
+            }
+        }
+    }
 
     @Test
     void findsTheTermsThatLuceneFinds(@TempDir Path directory) throws IOException {
