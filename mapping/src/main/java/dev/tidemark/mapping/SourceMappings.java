@@ -60,8 +60,6 @@ public final class SourceMappings {
 
     /** Returns whether the mapping's {@code _source} omits a scalar at {@code path}. */
     public boolean hidesPath(String path) {
-        return MappingChanges.selectsPath(schema.getSourceExcludes(), path)
-                || !(schema.getSourceIncludes().isEmpty()
-                        || MappingChanges.selectsPath(schema.getSourceIncludes(), path));
+        return HiddenFields.hidesPath(schema, path);
     }
 }

@@ -46,6 +46,7 @@ final class PendingRequest {
     private boolean timedOut;
     private int takenCount;
     private int withdrawalCount;
+    private int lastDeferredIndex = -1;
     private int expectedRecordBytes;
     private int resultCount;
     private int receiptResultCount;
@@ -146,6 +147,13 @@ final class PendingRequest {
         takenCount = item.index();
         withdrawalCount++;
         return operations.subList(takenCount, operations.size());
+    }
+
+    /** Returns whether the operation at {@code index} was deferred before. */
+    boolean recordDeferral(int index) {
+        boolean repeated = lastDeferredIndex == index;
+        lastDeferredIndex = index;
+        return repeated;
     }
 
     SourceChecks getSourceChecks() {

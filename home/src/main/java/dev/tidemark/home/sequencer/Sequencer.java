@@ -8,6 +8,7 @@ import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.flow.FlowControl;
 import dev.tidemark.home.sequencer.AdmissionQueues.Share;
 import dev.tidemark.home.sequencer.PendingRequest.Item;
+import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.write.Resolution;
@@ -109,6 +110,7 @@ public final class Sequencer {
     private final Timer sequenceLatency;
     private final Timer totalLatency;
     private final RecentWrites recentWrites = new RecentWrites();
+    private final DocumentReservations reservations = new DocumentReservations();
     private final WritePreparer preparer;
     private final Set<PendingRequest> unanswered = new LinkedHashSet<>();
     private final AdmissionQueues queues;
@@ -307,6 +309,7 @@ public final class Sequencer {
     }
 
     private void sequenceWrite(Slice slice, WritePreparer.PreparedWrites prepared) {
+        DocumentKey key = prepared.findNextKey();
         int mergedBytes = prepared.countNextMergedBytes();
         Resolution resolution = prepared.resolveNextWrite();
         Item item = slice.items.removeFirst();
@@ -319,6 +322,10 @@ public final class Sequencer {
         // Nothing else is sequenced between this check and the record, even if the process pauses there.
         if (item.request().isExpired(term.loop().getNanoTime())) {
             completeItem(item, EXPIRED_RESULT);
+            return;
+        }
+        if (key != null && reservations.isReservedByOther(key, item.request())) {
+            deferExpensiveWrite(item, _ -> reservations.addWaiter(key, item.request()));
             return;
         }
         switch (resolution) {
@@ -335,13 +342,20 @@ public final class Sequencer {
                 slice.items.addFirst(item);
                 prepareSlice(slice);
             }
-            case Resolution.Deferred _ ->
+            case Resolution.Deferred _ -> {
+                // Another write has outdated the first check, and a counter would outdate every further one.
+                if (item.request().recordDeferral(item.index()) && key != null) {
+                    reservations.reserveDocument(key, item);
+                }
                 deferExpensiveWrite(item, operations -> runDeferredChecks(item.request(), operations));
+            }
             case Resolution.StoreFailed _ ->
                 suspendRequest(item, _ -> term.loop().schedule(STORE_RETRY_DELAY, () -> resumeRequest(item.request())));
             case Resolution.Changed change
-            when change.cost().excessStepCount() > 0 && !flowControl.admitsExcessSteps() ->
+            when change.cost().excessStepCount() > 0 && !flowControl.admitsExcessSteps() -> {
+                releaseDocument(item);
                 deferExpensiveWrite(item, _ -> awaitAnalysisWindow(item.request()));
+            }
             case Resolution.Changed change -> {
                 proposer.prepareWrite(
                         change.key().indexId(), item.getOperation().restoresLostWrite());
@@ -431,7 +445,14 @@ public final class Sequencer {
         });
     }
 
+    private void releaseDocument(Item item) {
+        for (PendingRequest waiter : reservations.releaseDocument(item)) {
+            term.loop().execute(() -> resumeRequest(waiter));
+        }
+    }
+
     private void completeItem(Item item, WriteResult result) {
+        releaseDocument(item);
         if (item.request().setResult(item.index(), result)) {
             respondAfterCommit(item.request());
         }

@@ -83,6 +83,13 @@ final class WritePreparer {
             return writes.element().countMergedBytes();
         }
 
+        /** Returns null if the next operation's resolution does not depend on its document. */
+        @Nullable
+        DocumentKey findNextKey() {
+            ParsedWrite write = writes.element().write();
+            return write == null ? null : write.getKey();
+        }
+
         void skipNextWrite() {
             writes.poll();
         }

@@ -20,6 +20,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes whose analysis or errors are large. */
 class ExpensiveWriteTest {
@@ -63,6 +64,51 @@ class ExpensiveWriteTest {
         home.write(Writes.createUpdate("large", "{'doc':{'views':100}}"));
         assertThat(home.awaitResponse(slow).results().getFirst().error()).isNull();
         assertThat(home.getLastSource()).startsWith("{'views':132,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void savesADeferredUpdateWhileItsDocumentIsIncremented(boolean coalesced) {
+        home.createIndex(Writes.INDEX_NAME, TRIGRAM_DEFINITION);
+        home.write(Writes.createIndexWrite("a", "{'views':0,'t':'" + SLOW_TEXT + "'}"));
+        home.workerDelay = Duration.ofMillis(300);
+        var slow = home.send(new WriteRequest(List.of(Writes.createUpdate("a", "{'doc':{'state':'sold'}}"))));
+        List<WriteOperation> increment = List.of(Writes.createUpdate("a", "{'script':'ctx._source.views++'}"));
+        List<CompletableFuture<WriteResponse>> responses = new ArrayList<>();
+        for (int count = 0; count < 150; count++) {
+            responses.add(home.send(new WriteRequest(increment, false, coalesced, null)));
+            home.simulation.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(home.awaitResponse(slow).results().getFirst().error()).isNull();
+        for (var response : responses) {
+            WriteResult result = home.awaitResponse(response).results().getFirst();
+            if (result.equals(WriteResult.SEPARATE_REQUEST_REQUIRED) && coalesced) {
+                result = home.call(new WriteRequest(increment)).results().getFirst();
+            }
+            assertThat(result.error()).isNull();
+        }
+        assertThat(home.getLastSource()).startsWith("{'views':150,").endsWith("'state':'sold'}");
+    }
+
+    @Test
+    void releasesTheDocumentOfADeferredUpdateThatTimesOut() {
+        home.createIndex(Writes.INDEX_NAME, TRIGRAM_DEFINITION);
+        home.write(Writes.createIndexWrite("a", "{'views':0,'t':'" + SLOW_TEXT + "'}"));
+        home.workerDelay = Duration.ofMillis(300);
+        var slow = home.send(new WriteRequest(List.of(Writes.createUpdate("a", "{'doc':{'state':'sold'}}"))));
+        WriteOperation increment = Writes.createUpdate("a", "{'script':'ctx._source.views++'}");
+        home.simulation.runFor(Duration.ofMillis(100));
+        home.send(new WriteRequest(List.of(increment)));
+        home.simulation.runFor(Duration.ofMillis(350));
+        home.deferredCheckDelay = Duration.ofSeconds(11);
+        home.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(slow).isNotDone();
+        assertThat(home.write(increment).getFirst().error()).isNull();
+        assertThat(home.awaitResponse(slow).results().getFirst().getHttpStatus())
+                .isEqualTo(429);
+        assertThat(home.getLastSource()).startsWith("{'views':2,").doesNotContain("sold");
     }
 
     @Test

@@ -100,6 +100,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** The usual maximum delay between a commit and its write to the store. */
     int maxStoreDelayMs = 10;
 
+    /** The least time that the preparation of a slice takes. */
+    Duration workerDelay = Duration.ZERO;
+
     /** The time that a deferred check takes. */
     Duration deferredCheckDelay = Duration.ZERO;
 
@@ -201,7 +204,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         EpochCause.ELECTION,
                         context.settings(),
                         context.loop(),
-                        task -> runLater(1, task),
+                        task -> runLater(workerDelay, 1, task),
                         4,
                         proposedRecords,
                         receipts,
@@ -378,8 +381,13 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
 
     /** Runs {@code task} within {@code maxDelayMs}, and now and then ten times later. */
     private void runLater(int maxDelayMs, Runnable task) {
+        runLater(Duration.ZERO, maxDelayMs, task);
+    }
+
+    private void runLater(Duration baseDelay, int maxDelayMs, Runnable task) {
         long factor = simulation.getRandom().nextInt(50) == 0 ? 10 : 1;
-        simulation.schedule(simulation.getRandom().nextLong(factor * maxDelayMs * MILLISECOND_NANOS), task);
+        simulation.schedule(
+                baseDelay.toNanos() + simulation.getRandom().nextLong(factor * maxDelayMs * MILLISECOND_NANOS), task);
     }
 
     @Override
