@@ -11,6 +11,6 @@ That passed the script, but 2,000 scripts just below the limit, on a document of
 
 **Rejected.** Applying all statements to one parsed tree. It would restate the rules for dotted keys and points, which is how [877](877-merge-ignores-nested-mapping.md) arose.
 
-**Cost.** Such a script is as slow as before, and waits for the threads of deferred checks. If it takes longer than `write.queue_timeout`, it gets 429, unsaved. On a busy machine, that happened to some of the reproduction's own scripts. Increments that need no source are not affected.
+**Cost.** Such a script is as slow as before, and waits for the threads of deferred checks. If it takes longer than `write.queue_timeout`, it gets 429, unsaved. On a busy machine, the reproduction's own bulks took 11 and 24 s, and had failed items. Increments that need no source are not affected.
 
 **Tests.** `ExpensiveWriteTest.savesOtherWritesDuringALongScriptOnALargeDocument` and `savesOtherWritesBetweenExpensiveUpdatesWithSmallRecords`.
