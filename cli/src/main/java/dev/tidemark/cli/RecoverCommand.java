@@ -1,7 +1,8 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.home.backup.Backup;
-import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.home.CheckWriteHoldRequest;
 import dev.tidemark.protocol.home.ExportCoverage;
 import dev.tidemark.tools.client.RestClient;
@@ -9,6 +10,7 @@ import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.export.IndexExport;
+import dev.tidemark.tools.export.RecoveryPlan;
 import dev.tidemark.tools.export.SurvivingHistory;
 import dev.tidemark.tools.export.WriteHoldClient;
 import java.io.IOException;
@@ -70,23 +72,31 @@ final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Backup backup = Backup.openBackup(backupDirectory);
         try (RestClient client = gateway.createClient()) {
             RestTarget target = gateway.openTarget(client);
             requireWriteHold(target);
+            Backup backup = Backup.openBackup(backupDirectory);
             String formerHome = backup.readCatalog().topology().homeRegion();
             SurvivingHistory survivor = awaitRegions(target, formerHome);
-            ExportCoverage coverage;
             if (survivor == null) {
                 getOutput().println("no reachable region holds a write that home lacks");
-                coverage = ExportCoverage.createEmpty(formerHome, allowsMissingWrites);
-            } else {
-                recoverIndexes(survivor, backup);
-                coverage = survivor.createCoverage(formerHome, allowsMissingWrites);
+                completeHold(target, ExportCoverage.createEmpty(formerHome, allowsMissingWrites));
+                return ExitCode.OK;
             }
-            ResumeWritesCommand.reportRelease(target, new WriteHoldClient(target).completeHold(coverage), getOutput());
+            RecoveryPlan plan = RecoveryPlan.fetchPlan(survivor, backup.readCatalog());
+            recoverIndexes(survivor, plan, backup);
+            completeHold(target, survivor.createCoverage(formerHome, allowsMissingWrites));
+            List<String> steps = plan.listManualSteps();
+            if (!steps.isEmpty()) {
+                throw new IllegalStateException(
+                        "every write is recovered, and home accepts writes, but " + String.join("; ", steps));
+            }
             return ExitCode.OK;
         }
+    }
+
+    private void completeHold(RestTarget target, ExportCoverage coverage) throws IOException, InterruptedException {
+        ResumeWritesCommand.reportRelease(target, new WriteHoldClient(target).completeHold(coverage), getOutput());
     }
 
     private static void requireWriteHold(RestTarget target) throws IOException, InterruptedException {
@@ -106,28 +116,40 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     /** Changes nothing before every export is on disk. The end of the write hold begins the re-seed. */
-    private void recoverIndexes(SurvivingHistory survivor, Backup backup) throws IOException, InterruptedException {
-        RestTarget target = survivor.gateway();
-        List<String> indexNames =
-                survivor.listIndexes().stream().map(ServedIndex::name).toList();
+    private void recoverIndexes(SurvivingHistory survivor, RecoveryPlan plan, Backup backup)
+            throws IOException, InterruptedException {
         Path directory = Files.createDirectories(
                 outputDirectory.resolve("exports-" + Instant.now().toEpochMilli()));
-        for (String name : indexNames) {
-            IndexExport export = new IndexExport(survivor, backup, name, getOutput()::println);
+        List<IndexMetadata> stagedIndexes = plan.listStagedIndexes();
+        exportIndexes(survivor, plan.survivor().indexes(), backup, directory);
+        exportIndexes(survivor.withCatalog(plan.createStagedCatalog()), stagedIndexes, backup, directory);
+        survivor.gateway().execute(RestRequest.create("POST", "/_reseed")).requireJson();
+        Catalog staged = plan.stageCatalog(survivor);
+        for (IndexMetadata index : stagedIndexes) {
+            // Otherwise home has changed the index too, which the comparison names.
+            if (staged.findIndex(index.name()).isPresent()) {
+                loadExport(index.name(), resolveFile(directory, index));
+            }
+        }
+        plan.deleteStagedIndexes(survivor);
+        for (IndexMetadata index : plan.survivor().indexes()) {
+            loadExport(index.name(), resolveFile(directory, index));
+        }
+        List<String> differences = plan.fetchDifferences(survivor);
+        if (!differences.isEmpty()) {
+            throw new IllegalStateException(
+                    "the rows are loaded, but home still holds writes, because it differs from the"
+                            + " lost history: " + String.join("; ", differences)
+                            + ". Repeat those changes and run 'recover' again, or keep home's state with 'resume-writes --skip-exports'");
+        }
+    }
+
+    private void exportIndexes(SurvivingHistory survivor, List<IndexMetadata> indexes, Backup backup, Path directory)
+            throws IOException {
+        for (IndexMetadata index : indexes) {
+            IndexExport export = new IndexExport(survivor, backup, index.name(), getOutput()::println);
             ExportCommand.writeFile(
-                    resolveFile(directory, indexNames, name),
-                    file -> export.writeRows(file, allowsMissingDeletes),
-                    getOutput());
-        }
-        List<String> deletedIndexNames = IndexExport.listDeletedIndexNames(survivor, indexNames);
-        target.execute(RestRequest.create("POST", "/_reseed")).requireJson();
-        for (String name : deletedIndexNames) {
-            target.execute(RestRequest.create("DELETE", "/" + RestRequest.encodeSegment(name)))
-                    .requireJson();
-            getOutput().println("deleted index [" + name + "], whose deletion home had lost");
-        }
-        for (String name : indexNames) {
-            loadExport(name, resolveFile(directory, indexNames, name));
+                    resolveFile(directory, index), file -> export.writeRows(file, allowsMissingDeletes), getOutput());
         }
     }
 
@@ -140,8 +162,8 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     /** The name of an index can exceed the length of a file name. */
-    private static Path resolveFile(Path directory, List<String> indexNames, String name) {
-        return directory.resolve("index-" + indexNames.indexOf(name) + ".ndjson");
+    private static Path resolveFile(Path directory, IndexMetadata index) {
+        return directory.resolve("index-" + index.id() + ".ndjson");
     }
 
     /**

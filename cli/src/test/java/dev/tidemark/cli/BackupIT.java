@@ -274,9 +274,13 @@ class BackupIT {
         cluster.execute(HOME, "PUT", "/obsolete", ONE_SHARD);
         cluster.createIndex("stock", ONE_SHARD);
         cluster.execute(HOME, "PUT", "/stock/_doc/sold", "{}");
+        cluster.execute(HOME, "PUT", "/obsolete/_doc/sold", "{}");
         Path backup = processes.getDirectory().resolve("recovered-backup");
         runCommand(0, "backup", "--url", getUrl(), "--to", backup);
-        cluster.execute(HOME, "DELETE", "/obsolete", "");
+        cluster.execute(HOME, "DELETE", "/obsolete/_doc/sold", "");
+        cluster.execute(HOME, "PUT", "/obsolete/_doc/added", "{}");
+        String restorePath = deleteIndex("obsolete");
+        cluster.execute(HOME, "PUT", "/stock/_mapping", "{\"properties\": {\"color\": {\"type\": \"keyword\"}}}");
         cluster.execute(HOME, "DELETE", "/stock/_doc/sold", "");
         cluster.execute(HOME, "PUT", "/stock/_doc/added?refresh=true", "{}");
         Object[] recover = {"recover", "--url", getUrl(), "--backup", backup, "--to", processes.getDirectory()};
@@ -294,6 +298,10 @@ class BackupIT {
         Map<String, Long> recovered = readCurrentView(REMOTE, "stock").seqNosById();
         assertThat(recovered).containsOnlyKeys("added");
         assertThat(send(REMOTE, "GET", "/obsolete/_count", "").status()).isEqualTo(404);
+        assertThat(cluster.execute(REMOTE, "GET", "/stock/_mapping", "").toString())
+                .contains("color");
+        cluster.execute(HOME, "POST", restorePath, "");
+        assertThat(readCurrentView(REMOTE, "obsolete").seqNosById()).containsOnlyKeys("added");
         Path file = lostNode.resolve("stock.ndjson");
         assertThat(runCommand(0, "export", "--url", getUrl(), "--index=stock", "--data-dir", lostNode, "--to", file))
                 .containsPattern("exported 1 documents and 1 deletes.* in term [1-9]");

@@ -6,6 +6,7 @@ import dev.tidemark.channel.relay.DeleteScan;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.Role;
@@ -17,12 +18,16 @@ import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.PastIndexes;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.protocol.home.CompareCatalogRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.RecoverCatalogRequest;
 import dev.tidemark.protocol.home.RefreshRequest;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
@@ -34,7 +39,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints through which {@code export} and {@code load} compare a region's history with home's. */
@@ -56,7 +63,50 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                         "GET /_history/{node}/deletes",
                         Access.ADMIN,
                         Set.of("index_id", "after", "puts"),
-                        this::scanDeletes));
+                        this::scanDeletes),
+                Route.of(
+                                "POST /_history/catalog/_recover",
+                                Access.ADMIN,
+                                HomeCalls.TIMEOUT_PARAMETERS,
+                                this::recoverCatalog)
+                        .withBody(),
+                Route.of(
+                                "POST /_history/catalog/_compare",
+                                Access.ADMIN,
+                                HomeCalls.TIMEOUT_PARAMETERS,
+                                this::compareCatalog)
+                        .withBody());
+    }
+
+    private CompletableFuture<RestResponse> recoverCatalog(RestRequest request) {
+        return home.callOnce(request, new RecoverCatalogRequest(parseTransition(request)))
+                .thenApply(response -> RestResponse.ofJson(
+                        200, Json.MAPPER.writeValueAsBytes(EncodedCatalog.encodeCatalog(response.catalog()))));
+    }
+
+    private CompletableFuture<RestResponse> compareCatalog(RestRequest request) {
+        return home.callIdempotent(request, new CompareCatalogRequest(parseTransition(request)))
+                .thenApply(result -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(result)));
+    }
+
+    /** Compiles each layout, because every node would fail on one that home had stored. */
+    private static CatalogTransition parseTransition(RestRequest request) {
+        JsonNode body = request.parseBodyObject();
+        try {
+            CatalogTransition transition = Json.MAPPER.treeToValue(body, CatalogTransition.class);
+            for (EncodedCatalog encoded : List.of(transition.base(), transition.survivor())) {
+                Catalog catalog = encoded.decodeCatalog();
+                Stream.concat(
+                                catalog.indexes().stream(),
+                                catalog.deletedIndexes().stream().map(DeletedIndex::index))
+                        .flatMap(index -> index.generations().stream())
+                        .forEach(generation -> Schema.of(generation.layout()));
+            }
+            return transition;
+        } catch (RuntimeException e) {
+            throw ApiException.illegalArgument(
+                    "expected the catalogs [base] and [survivor] of GET /_history: " + e.getMessage());
+        }
     }
 
     /** Home is read last, so that a region which follows it has no epoch that it lacks. */

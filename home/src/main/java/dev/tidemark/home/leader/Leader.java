@@ -12,6 +12,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.CatalogRecovery;
 import dev.tidemark.home.catalog.DeletedIndexEditor;
 import dev.tidemark.home.catalog.HomeMove;
 import dev.tidemark.home.catalog.MembershipEditor;
@@ -33,6 +34,7 @@ import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CatalogChangeRequest;
 import dev.tidemark.protocol.home.CheckWriteHoldRequest;
 import dev.tidemark.protocol.home.CommitPosition;
+import dev.tidemark.protocol.home.CompareCatalogRequest;
 import dev.tidemark.protocol.home.CompleteWriteHoldRequest;
 import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.DeferReseedRequest;
@@ -43,6 +45,7 @@ import dev.tidemark.protocol.home.MoveHomeRequest;
 import dev.tidemark.protocol.home.PurgeIndexRequest;
 import dev.tidemark.protocol.home.RebuildStatus;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
+import dev.tidemark.protocol.home.RecoverCatalogRequest;
 import dev.tidemark.protocol.home.ReleaseGenerationRequest;
 import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.RemoveNodeRequest;
@@ -225,6 +228,8 @@ final class Leader {
             case RecordLoadedExportRequest request -> changeWriteHold(editor -> evidence.recordLoad(editor, request));
             case CompleteWriteHoldRequest(var coverage) ->
                 changeWriteHold(editor -> evidence.completeHold(editor, coverage));
+            case RecoverCatalogRequest(var transition) ->
+                completedFuture(editor -> new CatalogRecovery(editor, transition).mergeCatalogs());
             case ReleaseWriteHoldRequest _ -> changeWriteHold(WriteHoldEditor::releaseHold);
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
@@ -365,6 +370,11 @@ final class Leader {
 
     CompletableFuture<CheckWriteHoldRequest.Result> checkWriteHold(CheckWriteHoldRequest request) {
         return catalogService.readCatalog(_ -> evidence.checkRegions(request.coverage()));
+    }
+
+    CompletableFuture<CompareCatalogRequest.Result> compareCatalog(CompareCatalogRequest request) {
+        return catalogService.readCatalog(_ -> new CompareCatalogRequest.Result(
+                new CatalogRecovery(catalogService.createEditor(), request.transition()).listDifferences()));
     }
 
     CompletableFuture<GetNodesRequest.NodeList> describeNodes() {

@@ -13,6 +13,7 @@ import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.protocol.home.CatalogChangeRequest;
 import dev.tidemark.protocol.home.CheckWriteHoldRequest;
+import dev.tidemark.protocol.home.CompareCatalogRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
 import dev.tidemark.protocol.home.GetRebuildRequest;
@@ -76,6 +77,7 @@ public final class LeaderService {
                 GetCatalogRequest.class,
                 (current, _) -> current.getCatalogService().changeCatalog(CatalogEditor::catalog));
         registerHandler(CheckWriteHoldRequest.class, Leader::checkWriteHold);
+        registerHandler(CompareCatalogRequest.class, Leader::compareCatalog);
         registerHandler(CatalogChangeRequest.class, Leader::executeChange);
         ClusterReporter reporter = new ClusterReporter(context.metrics());
         loop.schedulePeriodically(REPORT_INTERVAL, () -> {

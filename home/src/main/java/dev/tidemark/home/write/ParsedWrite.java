@@ -270,6 +270,11 @@ public final class ParsedWrite {
             byte @Nullable [] source,
             @Nullable AttributeState attributes,
             IndexingCost putCost) {
+        if (condition.exportedExternalVersion() != null && !schema.supports(ClusterVersion.V0_4)) {
+            throw ApiException.illegalArgument(
+                    "[_external_version] needs cluster version 0.4; load the export again once"
+                            + " an upgraded region has reconnected, or export again with this release");
+        }
         // A node of release 0.3.0 can decode no other external version than the implied one.
         ExternalVersion externalVersion = schema.supports(ClusterVersion.V0_4)
                 ? versions.externalVersion()

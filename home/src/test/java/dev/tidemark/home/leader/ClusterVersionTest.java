@@ -11,11 +11,13 @@ import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.TestTopology;
 import dev.tidemark.protocol.home.AddNodesRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
+import dev.tidemark.protocol.home.WriteCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,19 @@ class ClusterVersionTest {
         assertThat(awaitCommittedVersion()).isEqualTo(LATEST);
         assertThat(home.call(new GetNodesRequest()).nodes().getLast().buildNumber())
                 .isEqualTo(V0_3.getNumber());
+    }
+
+    @Test
+    void refusesAnExportedExternalVersionThatItCannotStore() {
+        home.createIndex("items", "{}");
+        var exported = new ExternalVersion(10, ExternalVersion.Origin.EARLIER_PUT);
+        var condition =
+                new WriteCondition(WriteCondition.VersionType.EXTERNAL_GTE, 13L, null, null, 1L, true, exported);
+
+        assertThat(home.write(Writes.withCondition(Writes.createIndexWrite("sold", "{}"), condition))
+                        .getFirst()
+                        .getHttpStatus())
+                .isEqualTo(400);
     }
 
     @Test

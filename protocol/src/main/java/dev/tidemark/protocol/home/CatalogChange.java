@@ -15,6 +15,7 @@ public sealed interface CatalogChange
                 MoveHomeRequest,
                 PurgeIndexRequest,
                 RecordLoadedExportRequest,
+                RecoverCatalogRequest,
                 ReleaseWriteHoldRequest,
                 RemoveNodeRequest,
                 RemoveRegionRequest,

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.home.ExportCoverage;
@@ -26,6 +27,7 @@ import tools.jackson.databind.JsonNode;
  * @param term the Raft term of that log node's last record
  * @param catalog that at {@code watermark}, without the other indexes; null from release 0.4.0
  * @param formerHome the backup's home, or the log node's; null from release 0.4.0
+ * @param baseCatalog the same at {@code baseSeqNo}, if it is known
  */
 public record ExportHeader(
         int formatVersion,
@@ -44,7 +46,8 @@ public record ExportHeader(
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long term,
         @Nullable String formerHome,
-        @Nullable EncodedCatalog catalog) {
+        @Nullable EncodedCatalog catalog,
+        @Nullable EncodedCatalog baseCatalog) {
     /** The only property of the line. */
     public static final String PROPERTY_NAME = "_export";
 
@@ -65,6 +68,25 @@ public record ExportHeader(
         Map<String, List<String>> relaysByRegion =
                 catalog == null ? null : catalog.decodeCatalog().topology().collectVotingRelays();
         return new ExportCoverage(epochs, watermark, relaysByRegion, formerHome, null, allowsMissingWrites);
+    }
+
+    /** Returns the lost changes of the index's layouts, or null if the file lacks them. {@link ExportTarget} moves the aliases after the rows. */
+    @Nullable
+    CatalogTransition createTransition(long sharedSeqNo) {
+        if (catalog == null) {
+            return null;
+        }
+        Catalog survivor = removeAliases(catalog.decodeCatalog());
+        Catalog base = baseCatalog == null || baseSeqNo != sharedSeqNo
+                ? survivor.withIndexes(List.of())
+                : removeAliases(baseCatalog.decodeCatalog()).withSettings(survivor.settings());
+        return CatalogTransition.create(base, survivor, sharedSeqNo);
+    }
+
+    private static Catalog removeAliases(Catalog catalog) {
+        return catalog.withIndexes(catalog.indexes().stream()
+                .map(index -> index.withAliases(List.of(), Map.of(), 0))
+                .toList());
     }
 
     static EncodedCatalog encodeWithOneIndex(Catalog catalog, long indexId) {

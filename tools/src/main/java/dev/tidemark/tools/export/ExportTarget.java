@@ -1,25 +1,34 @@
 package dev.tidemark.tools.export;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.protocol.home.RebuildOptions;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The index at home into which an export is loaded. It repeats the changes of the definition that home has lost. */
@@ -42,8 +51,11 @@ public final class ExportTarget {
     /** How home differs from the export, where its state may be the newer one. */
     private final List<String> conflicts = new ArrayList<>();
 
-    private List<ServedIndex> homeIndexes;
-    private Map<Long, ChangePositions> homeChangesByIndexId;
+    private List<ServedIndex> homeIndexes = List.of();
+    private Map<Long, ChangePositions> homeChangesByIndexId = Map.of();
+    /** Null through a gateway of release 0.4.0. */
+    private @Nullable Catalog homeCatalog;
+
     private long homeSeqNo;
     private boolean createdIndex;
 
@@ -68,9 +80,7 @@ public final class ExportTarget {
                     + "]; without its first line, it loads into any index");
         }
         RegionHistory region = fetchCurrentHistory();
-        homeIndexes = region.indexes();
-        homeChangesByIndexId = region.changesByIndexId();
-        homeSeqNo = region.watermark();
+        setHomeState(region);
         sharedSeqNo = new History(header.epochs()).findCommonSeqNo(header.watermark(), new History(region.epochs()));
         if (sharedSeqNo < header.afterSeqNo() && !hasWholeIndex()) {
             throw new IOException("the file has the changes after seq_no " + header.afterSeqNo()
@@ -82,15 +92,41 @@ public final class ExportTarget {
         }
     }
 
+    private void setHomeState(RegionHistory home) {
+        homeIndexes = home.indexes();
+        homeChangesByIndexId = home.changesByIndexId();
+        homeCatalog = home.catalog() == null ? null : home.catalog().decodeCatalog();
+        homeSeqNo = home.watermark();
+    }
+
+    /** Returns whether the gateway and the leader run release 0.5.0 or later. Every log node is upgraded before a restore. */
+    private boolean hasCurrentLeader() {
+        return homeCatalog != null && (homeCatalog.writeHold() != null || homeCatalog.supports(ClusterVersion.V0_5));
+    }
+
+    private @Nullable CatalogTransition findTransition() {
+        return hasCurrentLeader() ? header.createTransition(sharedSeqNo) : null;
+    }
+
     /** Also applies without a write hold, whose end home checks by itself. */
     private void checkExportIsCurrent() throws IOException {
-        for (Map.Entry<String, JsonNode> region : fetchRegionsAwaitingReseed()) {
-            long watermark = region.getValue().required("watermark").asLong();
-            if (watermark > header.watermark()) {
-                throw new IOException("the export ends at seq_no " + header.watermark() + ", but region ["
-                        + region.getKey() + "] holds lost writes through " + watermark
-                        + "; export each index from that region, or accept their loss with --allow-missing-writes");
-            }
+        Map<String, Long> lostSeqNosByRegion = new TreeMap<>();
+        if (hasCurrentLeader()) {
+            lostSeqNosByRegion.putAll(new WriteHoldClient(gateway)
+                    .checkRegions(header.createCoverage(false))
+                    .lostSeqNosByRegion());
+        } else {
+            fetchRegionsAwaitingReseed()
+                    .forEach(region -> lostSeqNosByRegion.put(
+                            region.getKey(),
+                            region.getValue().required("watermark").asLong()));
+            lostSeqNosByRegion.values().removeIf(seqNo -> seqNo <= header.watermark());
+        }
+        if (!lostSeqNosByRegion.isEmpty()) {
+            throw new IOException("the export ends at seq_no " + header.watermark() + ", but the regions "
+                    + lostSeqNosByRegion.keySet() + " hold other lost writes through "
+                    + Collections.max(lostSeqNosByRegion.values())
+                    + "; export each index from such a region, or accept their loss with --allow-missing-writes");
         }
     }
 
@@ -197,26 +233,52 @@ public final class ExportTarget {
                 .findFirst();
     }
 
-    /** Returns whether the export's history has deleted {@code index}. Ids are comparable only in the shared history. */
+    /** Returns whether the export's history has deleted {@code index}. Ids are comparable in the shared history, and for an index that home has copied from the lost one, which counts as restored. */
     private boolean isPredecessor(ServedIndex index) {
-        return index.id() <= sharedSeqNo && index.id() != exported.id();
+        return index.id() <= sharedSeqNo
+                ? index.id() != exported.id()
+                : index.isRestoredAfter(sharedSeqNo) && index.id() < exported.id();
     }
 
     /** Creates or replaces the index, so that it accepts the rows. */
     public void prepareIndex() throws IOException {
         ServedIndex existing = findHomeIndex().orElse(null);
-        if (exported.id() <= sharedSeqNo && (existing == null || existing.id() != exported.id())) {
+        boolean isCopyDeleted = homeCatalog != null
+                && homeCatalog
+                        .findDeletedIndex(exported.id())
+                        .filter(deleted -> deleted.index().restoreSeqNo() > sharedSeqNo)
+                        .isPresent();
+        if (isCopyDeleted || (exported.id() <= sharedSeqNo && (existing == null || existing.id() != exported.id()))) {
             throw new IOException("index [" + exported.name()
                     + "] was deleted at home after the exported writes, or home has lost its restore;"
                     + " to load them, restore it under that name (see GET /_deleted_indices)");
         }
+        CatalogTransition transition = findTransition();
         if (existing != null && !isPredecessor(existing)) {
+            // After a re-seed, the regions would backfill the new layout with documents that only the rows make fit.
+            if (transition != null
+                    && Objects.requireNonNull(homeCatalog).history().reseedSeqNo() <= sharedSeqNo) {
+                new CatalogClient(gateway).recoverCatalog(transition);
+            }
             return;
         }
         if (existing != null) {
             deletePredecessor(existing);
         }
-        sendChange("PUT", getIndexPath(), Map.of("settings", exported.settings(), "mappings", exported.mappings()));
+        // The copy keeps the id and the indexing version, unless home has used that id itself.
+        if (transition == null
+                || new CatalogClient(gateway)
+                        .recoverCatalog(transition)
+                        .findIndex(exported.name())
+                        .isEmpty()) {
+            Map<String, Object> body =
+                    new TreeMap<>(Map.of("settings", exported.settings(), "mappings", exported.mappings()));
+            if (hasCurrentLeader()) {
+                // Home has accepted this definition before.
+                body.put(RebuildOptions.CONFIRMED_FIELDS_KEY, List.of("_source"));
+            }
+            sendChange("PUT", getIndexPath(), body);
+        }
         createdIndex = true;
         log.accept("created index [" + exported.name() + "]");
     }
@@ -288,7 +350,7 @@ public final class ExportTarget {
                 continue;
             }
             if (homeValue.equals(baseValue) && !changedAtHome) {
-                changes.set(name, value.isMissingNode() ? changes.nullNode() : value);
+                changes.set(name, createSettingChange(homeValue, value));
             } else {
                 conflicts.add("had another value of the setting [" + name + "]");
             }
@@ -299,19 +361,32 @@ public final class ExportTarget {
         }
     }
 
+    /** Home merges an object of settings into its own, so each leaf that {@code target} lacks needs a null. */
+    static JsonNode createSettingChange(JsonNode current, JsonNode target) {
+        if (!current.isObject()) {
+            return target.isMissingNode() ? NullNode.getInstance() : target;
+        }
+        ObjectNode change = target instanceof ObjectNode object ? object.deepCopy() : Json.MAPPER.createObjectNode();
+        current.forEachEntry((name, value) -> change.set(name, createSettingChange(value, target.path(name))));
+        return change;
+    }
+
     /**
      * Changes the settings and moves the aliases, now that the index has its documents. Fails if its layout is not the exported one,
      * or if a setting or an alias differs and may have changed since the recovery.
      */
     public void finishIndex() throws IOException {
-        RegionHistory region = fetchCurrentHistory();
-        homeIndexes = region.indexes();
-        homeChangesByIndexId = region.changesByIndexId();
+        setHomeState(fetchCurrentHistory());
         ServedIndex existing = findHomeIndex()
                 .orElseThrow(() -> new IOException("index [" + exported.name() + "] was deleted during this load"));
-        if (!createdIndex) {
+        CatalogTransition transition = findTransition();
+        if (!createdIndex
+                && (transition == null
+                        || !new CatalogClient(gateway)
+                                .listDifferences(transition)
+                                .isEmpty())) {
             updateSettings(existing);
-            if (!describeLayout(existing).equals(describeLayout(exported))) {
+            if (!hasExportedLayouts(existing)) {
                 conflicts.add("had another layout, which needs a rebuild");
             }
         }
@@ -361,6 +436,22 @@ public final class ExportTarget {
             log.accept("every export is loaded, so home accepts writes again");
         }
         return result.path("reseed_seq_no").asLong(0);
+    }
+
+    /** Compares every region if both catalogs are known. A rebuild that repeats a lost one may take a higher indexing version. */
+    private boolean hasExportedLayouts(ServedIndex existing) {
+        if (homeCatalog == null || header.catalog() == null) {
+            return describeLayout(existing).equals(describeLayout(exported));
+        }
+        IndexMetadata homeIndex = homeCatalog.getIndex(exported.name());
+        IndexMetadata lostIndex = header.catalog().decodeCatalog().getIndex(exported.name());
+        return homeCatalog.topology().listRegions().stream().allMatch(region -> {
+            Generation current = homeIndex.getActiveGeneration(region);
+            Generation lost = lostIndex.getActiveGeneration(region);
+            return current.layout().indexingVersion() >= lost.layout().indexingVersion()
+                    && describeLayout(ServedIndex.describeIndex(homeIndex, current))
+                            .equals(describeLayout(ServedIndex.describeIndex(lostIndex, lost)));
+        });
     }
 
     private static List<JsonNode> describeLayout(ServedIndex index) {

@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.protocol.history.BackupContents;
+import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.PastIndexes;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
@@ -45,7 +46,10 @@ public final class IndexExport {
     /** Its watermark is the end of the relays' logs. Searches answer at {@code readPointSeqNo}. */
     private final RegionHistory region;
 
+    /** For an index that the region does not serve, the position from which the logs must have every write. */
     private final long readPointSeqNo;
+
+    private final boolean isServed;
     private final LogTail tail = new LogTail();
     private final ExportHeader header;
     private final long sharedBackupSeqNo;
@@ -60,7 +64,6 @@ public final class IndexExport {
         this.backup = backup;
         this.log = log;
         RegionHistory readPoint = survivor.readPoint();
-        readPointSeqNo = readPoint.watermark();
         region = survivor.logEnd();
         History history = new History(region.epochs());
         Catalog backupCatalog = backup.readCatalog();
@@ -84,19 +87,20 @@ public final class IndexExport {
         knownTombstonesSeqNo = sharedHomeSeqNo;
         backupHasIndex = index.id() <= sharedBackupSeqNo
                 && backupCatalog.collectStoredIndexIds().contains(index.id());
-        // A search by its name would read another index, or none.
-        if (index.id() <= readPointSeqNo
-                && readPoint.indexes().stream()
-                        .noneMatch(served ->
-                                served.id() == index.id() && served.name().equals(index.name()))) {
-            throw new IOException("index [" + index.name() + "] was restored after the region's watermark "
-                    + readPointSeqNo + "; export it from a region that serves it");
-        }
+        // Otherwise a search by its name would read another index, or none.
+        isServed = readPoint.indexes().stream()
+                .anyMatch(served -> served.id() == index.id() && served.name().equals(index.name()));
+        readPointSeqNo = isServed || index.id() > readPoint.watermark()
+                ? readPoint.watermark()
+                : Math.max(afterSeqNo, index.id());
         // The definitions where the histories part tell a lost change from one at the recovered home.
-        Optional<List<ServedIndex>> baseIndexes =
-                sharedHomeSeqNo == sharedBackupSeqNo && sharedBackupSeqNo == backup.getSeqNo()
-                        ? Optional.of(ServedIndex.describeIndexes(backupCatalog, region.name()))
-                        : survivor.fetchPastIndexes(sharedHomeSeqNo).map(PastIndexes::indexes);
+        Optional<PastIndexes> base = sharedHomeSeqNo == sharedBackupSeqNo && sharedBackupSeqNo == backup.getSeqNo()
+                ? Optional.of(new PastIndexes(
+                        region.epochs(),
+                        ServedIndex.describeIndexes(backupCatalog, region.name()),
+                        EncodedCatalog.encodeCatalog(backupCatalog)))
+                : survivor.fetchPastIndexes(sharedHomeSeqNo);
+        Optional<List<ServedIndex>> baseIndexes = base.map(PastIndexes::indexes);
         Map<String, String> baseIndexNamesByAlias = new TreeMap<>();
         ServedIndex baseIndex = null;
         for (ServedIndex past : baseIndexes.orElse(List.of())) {
@@ -118,22 +122,10 @@ public final class IndexExport {
                 false,
                 null,
                 backupCatalog.topology().homeRegion(),
-                catalog == null ? null : ExportHeader.encodeWithOneIndex(catalog, index.id()));
-    }
-
-    /** Returns the indexes that home has from the shared history, and that are not among the lost history's {@code indexNames}. */
-    public static List<String> listDeletedIndexNames(SurvivingHistory survivor, List<String> indexNames)
-            throws IOException {
-        return selectDeletedIndexNames(survivor.logEnd(), fetchHomeHistory(survivor.gateway()), indexNames);
-    }
-
-    static List<String> selectDeletedIndexNames(RegionHistory region, RegionHistory home, List<String> indexNames) {
-        long sharedSeqNo = new History(region.epochs()).findCommonSeqNo(region.watermark(), new History(home.epochs()));
-        return home.indexes().stream()
-                .filter(index -> index.id() <= sharedSeqNo && !index.isRestoredAfter(sharedSeqNo))
-                .map(ServedIndex::name)
-                .filter(name -> !indexNames.contains(name))
-                .toList();
+                catalog == null ? null : ExportHeader.encodeWithOneIndex(catalog, index.id()),
+                base.map(PastIndexes::catalog)
+                        .map(past -> ExportHeader.encodeWithOneIndex(past.decodeCatalog(), index.id()))
+                        .orElse(null));
     }
 
     static ServedIndex selectIndex(List<ServedIndex> indexes, String name, String sourceDescription)
@@ -179,7 +171,7 @@ public final class IndexExport {
             reportGap(gap, lastMissingSeqNo, allowsMissingDeletes);
             deriveDeletes(output);
         }
-        if (header.index().id() <= readPointSeqNo) {
+        if (isServed) {
             exportPuts(output);
         }
         if (output.getRowCount() == 0
@@ -208,7 +200,9 @@ public final class IndexExport {
         if (output.getRowCount() + tail.listPendingUpdates().size() != tail.getIdCount()) {
             throw new IOException(RELAY_FAILURE_MESSAGE);
         }
-        exportSearchableUpdates(rowWriter);
+        if (isServed) {
+            exportSearchableUpdates(rowWriter);
+        }
         if (backupHasIndex && !tail.listPendingUpdates().isEmpty()) {
             backup.scanDocuments(
                     header.index().id(),
@@ -229,8 +223,9 @@ public final class IndexExport {
                     allowsGap);
         }
         if (lastMissingSeqNo > 0) {
-            String gap = "the relays' logs lack records between the region's watermark " + readPointSeqNo
-                    + " and seq_no " + lastMissingSeqNo + ", so the file lacks those writes and deletes";
+            String gap = "the relays' logs lack records between " + (isServed ? "the region's watermark " : "seq_no ")
+                    + readPointSeqNo + " and seq_no " + lastMissingSeqNo
+                    + ", so the file lacks those writes and deletes";
             reportGap(gap, lastMissingSeqNo, allowsGap);
         }
     }

@@ -44,7 +44,8 @@ public final class LogNodeExport {
                 true,
                 term,
                 catalog.topology().homeRegion(),
-                ExportHeader.encodeWithOneIndex(catalog, exported.id()));
+                ExportHeader.encodeWithOneIndex(catalog, exported.id()),
+                null);
     }
 
     /** Returns a summary of the rows. */

@@ -3,6 +3,7 @@ package dev.tidemark.tools.export;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.PastIndexes;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
@@ -44,6 +45,18 @@ public record SurvivingHistory(
     /** Returns the catalog at the end, or null through a gateway of release 0.4.0. */
     public @Nullable Catalog findCatalog() {
         return lastIndexes.catalog() == null ? null : lastIndexes.catalog().decodeCatalog();
+    }
+
+    /** Returns this history as if it ended with {@code catalog}. */
+    public SurvivingHistory withCatalog(Catalog catalog) {
+        return new SurvivingHistory(
+                gateway,
+                readPoint,
+                logEnd,
+                new PastIndexes(
+                        lastIndexes.epochs(),
+                        ServedIndex.describeIndexes(catalog, logEnd.name()),
+                        EncodedCatalog.encodeCatalog(catalog)));
     }
 
     public ExportCoverage createCoverage(String formerHome, boolean allowsMissingWrites) {

@@ -48,6 +48,7 @@ class ExportChecksumTest {
                 true,
                 3L,
                 "us",
+                null,
                 null);
         StringWriter output = new StringWriter();
         ExportWriter writer = new ExportWriter(output, header);

@@ -5,8 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
+import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.tools.client.Credentials;
@@ -24,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /** Loads through a stub of a gateway whose home was restored from a backup. */
 class ExportTargetTest {
@@ -31,8 +39,7 @@ class ExportTargetTest {
     private static final long BACKUP_SEQ_NO = 5;
     private static final long EXPORT_SEQ_NO = 10;
     private static final long HOME_SEQ_NO = 1_000;
-    private static final ServedIndex INDEX = new ServedIndex(
-            1, "items", List.of(), Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode(), 0L, Map.of());
+    private static final ServedIndex INDEX = createIndex(1);
 
     private final RestClient client = new RestClient(1, Credentials.NONE);
     private final List<String> messages = new ArrayList<>();
@@ -89,6 +96,47 @@ class ExportTargetTest {
         assertThat(createTarget(true).getReplaceableSeqNo()).isEqualTo(expectedSeqNo);
     }
 
+    @Test
+    void removesEachLeafOfASettingThatTheExportLacks() {
+        JsonNode current = Json.MAPPER.readTree("{\"slowlog\":{\"query\":{\"warn\":\"1s\",\"info\":\"0ms\"}}}");
+        JsonNode target = Json.MAPPER.readTree("{\"slowlog\":{\"query\":{\"warn\":\"2s\"}}}");
+
+        assertThat(ExportTarget.createSettingChange(current, target))
+                .hasToString("{\"slowlog\":{\"query\":{\"warn\":\"2s\",\"info\":null}}}");
+    }
+
+    @Test
+    void refusesTheExportOfACopyThatHomeHasDeleted() throws IOException {
+        long lostId = BACKUP_SEQ_NO + 1;
+        var copy = new IndexMetadata(lostId, "items", List.of(), Map.of(), null).withRestore("items", 900);
+        var node = new NodeSpec("us-1", "us", List.of(Role.values()), "localhost", 0, 0, 0, Map.of());
+        Catalog catalog = Catalog.createEmpty(new Topology("us", List.of(node)))
+                .withDeletedIndexes(List.of(new DeletedIndex(copy, 1, 0, 1_000, 0)));
+        var epochs = LOST_HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
+        gateway.removeContext("/_history/home");
+        addRoute(
+                "/_history/home",
+                200,
+                new RegionHistory(
+                        "us",
+                        HOME_SEQ_NO,
+                        epochs,
+                        epochs,
+                        List.of(),
+                        List.of(),
+                        List.of(createIndex(950)),
+                        Map.of(),
+                        EncodedCatalog.encodeCatalog(catalog)));
+
+        assertThatThrownBy(createTarget(createIndex(lostId), true)::prepareIndex)
+                .hasMessageContaining("was deleted at home");
+    }
+
+    private static ServedIndex createIndex(long id) {
+        return new ServedIndex(
+                id, "items", List.of(), Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode(), 0L, Map.of());
+    }
+
     private void addHomeRoute(ChangePositions changes) {
         var epochs = LOST_HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
         addRoute(
@@ -134,18 +182,23 @@ class ExportTargetTest {
     }
 
     private ExportTarget createTarget(boolean allowsMissingWrites) throws IOException {
+        return createTarget(INDEX, allowsMissingWrites);
+    }
+
+    private ExportTarget createTarget(ServedIndex index, boolean allowsMissingWrites) throws IOException {
         var header = new ExportHeader(
                 ExportHeader.FORMAT_VERSION,
                 BACKUP_SEQ_NO,
                 EXPORT_SEQ_NO,
                 LOST_HISTORY.epochs(),
-                INDEX,
+                index,
                 BACKUP_SEQ_NO,
                 INDEX,
                 List.of(),
                 Map.of(),
                 List.of("items"),
                 false,
+                null,
                 null,
                 null,
                 null);

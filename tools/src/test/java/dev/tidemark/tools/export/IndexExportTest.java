@@ -129,29 +129,6 @@ class IndexExportTest {
                 .hasMessageContainingAll("1 attribute updates, such as [edited]", "--allow-missing-deletes");
     }
 
-    @Test
-    void repeatsOnlyTheDeletionsOfIndexesFromTheSharedHistory() {
-        long sharedSeqNo = 5;
-        RegionHistory region = describeHistory(HISTORY, HEAD_SEQ_NO, Map.of("kept", 1L));
-        RegionHistory home = describeHistory(
-                HISTORY.appendEpoch(8, sharedSeqNo + 1),
-                HEAD_SEQ_NO,
-                Map.of("kept", 1L, "deleted", sharedSeqNo, "created", sharedSeqNo + 2));
-
-        assertThat(IndexExport.selectDeletedIndexNames(region, home, List.of("kept")))
-                .containsExactly("deleted");
-    }
-
-    private static RegionHistory describeHistory(History history, long watermark, Map<String, Long> indexIdsByName) {
-        var definition = Json.MAPPER.createObjectNode();
-        List<ServedIndex> indexes = indexIdsByName.entrySet().stream()
-                .map(index -> new ServedIndex(
-                        index.getValue(), index.getKey(), List.of(), definition, definition, 0L, Map.of()))
-                .toList();
-        return new RegionHistory(
-                "eu", watermark, history.epochs(), null, List.of(), List.of(), indexes, Map.of(), null);
-    }
-
     private void setTailRecords(
             List<DocumentRecord.Delete> deletes, List<DocumentRecord.Put> puts, List<DocumentRecord.Update> updates) {
         tailPagesByRelay.put(
@@ -249,9 +226,11 @@ class IndexExportTest {
     }
 
     @Test
-    void doesNotSearchAnotherIndexForOneThatWasRestoredAfterTheReadPoint() {
-        assertThatThrownBy(() -> exportLines(createIndex(READ_POINT_SEQ_NO - 1, List.of())))
-                .hasMessageContaining("was restored after");
+    void doesNotSearchAnotherIndexForOneThatWasRestoredAfterTheReadPoint() throws IOException {
+        assertThat(exportLines(createIndex(BACKUP_SEQ_NO, List.of())).stream().skip(1))
+                .containsExactlyInAnyOrder(
+                        "{'_id':'deleted','_version':2,'_source':null}",
+                        "{'_id':'edited','_version':3,'_source':{'price':3}}");
     }
 
     @Test

@@ -1,0 +1,361 @@
+package dev.tidemark.home.catalog;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ChangePositions;
+import dev.tidemark.core.catalog.DeletedIndex;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.settings.HomeSettings;
+import dev.tidemark.mapping.Layouts;
+import dev.tidemark.protocol.history.CatalogTransition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Merges the catalog of a lost history into home's, by the conventions of {@link CatalogEditor}. Of each index, alias and cluster setting it
+ * takes the survivor's state, unless home has changed that too. An index is copied whole, with its id, its generations and its indexing
+ * version, and the regions backfill it as after a restore from its deletion.
+ */
+public final class CatalogRecovery {
+    /** An index of one catalog. {@code deletion} is null while it is live. */
+    private record Entry(IndexMetadata index, @Nullable DeletedIndex deletion) {
+        /** Returns the {@code is_write_index} of each alias that names the index. */
+        Map<String, Optional<Boolean>> collectAliases() {
+            Map<String, Optional<Boolean>> aliases = new TreeMap<>();
+            if (deletion == null) {
+                index.aliases()
+                        .forEach(alias -> aliases.put(
+                                alias,
+                                Optional.ofNullable(index.writeFlagsByAlias().get(alias))));
+            }
+            return aliases;
+        }
+
+        Set<String> collectNames() {
+            Set<String> names = new HashSet<>(collectAliases().keySet());
+            if (deletion == null) {
+                names.add(index.name());
+            }
+            return names;
+        }
+    }
+
+    private record RenderedLayout(JsonNode settings, JsonNode mappings, int indexingVersion) {
+        static RenderedLayout renderLayout(Layout layout) {
+            return new RenderedLayout(
+                    Layouts.renderSettings(layout), Layouts.renderMappings(layout), layout.indexingVersion());
+        }
+    }
+
+    /** An index as a re-seed leaves it, without its aliases, and without the numbers and positions in which two histories differ. */
+    private record Definition(
+            String name,
+            @Nullable Long deletedAtMillis,
+            Map<String, RenderedLayout> layoutsByRegion,
+            RenderedLayout targetLayout) {}
+
+    private final CatalogEditor editor;
+    private final Catalog home;
+    private final Catalog base;
+    private final Catalog survivor;
+    private final long sharedSeqNo;
+    private final Set<Long> indexIds = new TreeSet<>();
+
+    public CatalogRecovery(CatalogEditor editor, CatalogTransition transition) {
+        this.editor = editor;
+        home = editor.catalog();
+        base = transition.base().decodeCatalog();
+        survivor = transition.survivor().decodeCatalog();
+        sharedSeqNo = transition.sharedSeqNo();
+        indexIds.addAll(base.collectStoredIndexIds());
+        indexIds.addAll(survivor.collectStoredIndexIds());
+    }
+
+    /** Without a write hold, clients may depend on home's definitions, so only missing indexes are added. */
+    public Catalog mergeCatalogs() {
+        Set<Long> copiedIds = new TreeSet<>(indexIds);
+        copiedIds.removeIf(id -> !canCopyIndex(id));
+        Set<Long> changedIds = new TreeSet<>(home.writeHold() == null ? copiedIds : indexIds);
+        Map<Long, Entry> entries = mergeEntries(changedIds, copiedIds);
+        for (long id = findNameCollision(entries); id != 0; id = findNameCollision(entries)) {
+            changedIds.remove(id);
+            copiedIds.remove(id);
+            entries = mergeEntries(changedIds, copiedIds);
+        }
+        Catalog next = home.withSeqNo(editor.seqNo());
+        if (home.writeHold() != null) {
+            next = next.withSettings(mergeSettings());
+        }
+        // Every member had that version, and the rows of an export may need it.
+        if (!home.supports(survivor.clusterVersion())) {
+            next = next.withClusterVersion(survivor.clusterVersion());
+        }
+        next = putEntries(next, entries, copiedIds);
+        return next.withSeqNo(home.seqNo()).equals(home) ? home : next;
+    }
+
+    private boolean canCopyIndex(long id) {
+        Entry homeEntry = findHomeEntry(id);
+        if (homeEntry == null && findEntry(base, id) == null) {
+            // Only the export of an index that is newer than the shared history has all of its documents.
+            return id > sharedSeqNo && id < editor.seqNo() && findEntry(home, id) == null;
+        }
+        return home.writeHold() != null
+                && homeEntry != null
+                && !hasOwnLayoutChange(homeEntry.index().changes())
+                && isDefinitionLost(id, homeEntry)
+                && Objects.equals(describeDefinition(homeEntry), describeDefinition(findEntry(base, id)));
+    }
+
+    /** Also shows a change that home has reverted. */
+    private boolean hasOwnLayoutChange(ChangePositions changes) {
+        return changes.definitionSeqNo() > sharedSeqNo
+                || changes.seqNosBySetting().values().stream().anyMatch(seqNo -> seqNo > sharedSeqNo);
+    }
+
+    private boolean isDefinitionLost(long id, @Nullable Entry homeEntry) {
+        Definition last = describeDefinition(findEntry(survivor, id));
+        return !Objects.equals(last, describeDefinition(findEntry(base, id)))
+                && !Objects.equals(last, describeDefinition(homeEntry));
+    }
+
+    /** Returns every index of the merged catalog by id. Those of {@code changedIds} get their lost changes of aliases. */
+    private Map<Long, Entry> mergeEntries(Set<Long> changedIds, Set<Long> copiedIds) {
+        Map<Long, Entry> entries = new TreeMap<>();
+        home.collectStoredIndexIds().forEach(id -> entries.put(id, findEntry(home, id)));
+        for (long id : changedIds) {
+            Entry homeEntry = findHomeEntry(id);
+            if (copiedIds.contains(id)) {
+                entries.compute(id, (_, _) -> copyEntry(findEntry(survivor, id), homeEntry));
+            }
+            Entry entry = homeEntry != null || copiedIds.contains(id) ? entries.get(id) : null;
+            if (entry != null && entry.deletion() == null) {
+                entries.put(id, new Entry(mergeAliases(entry.index(), homeEntry), null));
+            }
+        }
+        return entries;
+    }
+
+    /** The copy keeps home's change positions, so that a later load does not take it for a newer change. */
+    private @Nullable Entry copyEntry(@Nullable Entry source, @Nullable Entry homeEntry) {
+        if (source == null) {
+            return null;
+        }
+        IndexMetadata index = source.index()
+                .withRestore(source.index().name(), editor.seqNo())
+                .withChanges(
+                        homeEntry == null
+                                ? ChangePositions.NONE
+                                : homeEntry.index().changes());
+        DeletedIndex deletion = source.deletion();
+        return new Entry(
+                index,
+                deletion == null
+                        ? null
+                        : new DeletedIndex(
+                                index,
+                                getHighestGenerationNumber(index.id()),
+                                deletion.deletedAtMillis(),
+                                deletion.retentionMillis(),
+                                deletion.elapsedMillis()));
+    }
+
+    private IndexMetadata mergeAliases(IndexMetadata index, @Nullable Entry homeEntry) {
+        Map<String, Optional<Boolean>> aliases = collectAliases(homeEntry);
+        Map<String, Optional<Boolean>> lastAliases = collectAliases(findEntry(survivor, index.id()));
+        for (String alias : listChangedKeys(collectAliases(findEntry(base, index.id())), lastAliases)) {
+            if (home.indexes().stream().allMatch(other -> other.changes().getAliasSeqNo(alias) <= sharedSeqNo)) {
+                aliases.compute(alias, (_, _) -> lastAliases.get(alias));
+            }
+        }
+        Map<String, Boolean> writeFlags = new TreeMap<>();
+        aliases.forEach((alias, flag) -> flag.ifPresent(value -> writeFlags.put(alias, value)));
+        return index.withAliases(List.copyOf(aliases.keySet()), writeFlags, editor.seqNo())
+                .withChanges(index.changes());
+    }
+
+    /** Returns the id of an index that would gain a name of another one, or 0. */
+    private long findNameCollision(Map<Long, Entry> entries) {
+        for (Entry entry : entries.values()) {
+            long id = entry.index().id();
+            Set<String> addedNames = entry.collectNames();
+            Optional.ofNullable(findEntry(home, id)).map(Entry::collectNames).ifPresent(addedNames::removeAll);
+            if (!addedNames.isEmpty()
+                    && entries.values().stream()
+                            .anyMatch(other -> other.index().id() != id
+                                    && !Collections.disjoint(addedNames, other.collectNames()))) {
+                return id;
+            }
+        }
+        return 0;
+    }
+
+    private Catalog putEntries(Catalog catalog, Map<Long, Entry> entries, Set<Long> copiedIds) {
+        List<IndexMetadata> keptIndexes = new ArrayList<>();
+        List<IndexMetadata> copiedIndexes = new ArrayList<>();
+        List<DeletedIndex> deletedIndexes = new ArrayList<>(home.deletedIndexes());
+        deletedIndexes.removeIf(deleted -> copiedIds.contains(deleted.index().id()));
+        List<DeletedIndex> copiedDeletions = new ArrayList<>();
+        entries.forEach((id, entry) -> {
+            if (entry.deletion() == null) {
+                (copiedIds.contains(id) ? copiedIndexes : keptIndexes).add(entry.index());
+            } else if (copiedIds.contains(id)) {
+                copiedDeletions.add(entry.deletion());
+            }
+        });
+        copiedDeletions.sort(Comparator.comparingLong(DeletedIndex::deletedAtMillis));
+        deletedIndexes.addAll(copiedDeletions);
+        Catalog next = catalog.withIndexes(keptIndexes).withDeletedIndexes(deletedIndexes);
+        for (IndexMetadata index : copiedIndexes) {
+            next = new CatalogEditor(next, editor.seqNo(), editor.replicaCountsByRegion())
+                    .addRestoredIndex(index, getHighestGenerationNumber(index.id()) + 1);
+        }
+        return next;
+    }
+
+    private int getHighestGenerationNumber(long id) {
+        return Stream.of(findEntry(home, id), findEntry(survivor, id))
+                .filter(Objects::nonNull)
+                .mapToInt(entry -> entry.deletion() == null
+                        ? entry.index().getHighestGenerationNumber()
+                        : entry.deletion().highestGenerationNumber())
+                .reduce(0, Math::max);
+    }
+
+    /** A replica count for a region that home lacks stays a difference, until that region is added again. */
+    private Settings mergeSettings() {
+        Map<String, String> values = new TreeMap<>(home.settings().values());
+        boolean hasEveryRegion = home.topology()
+                .listRegions()
+                .containsAll(
+                        survivor.settings().get(HomeSettings.REPLICAS_BY_REGION).keySet());
+        for (String key :
+                listChangedKeys(base.settings().values(), survivor.settings().values())) {
+            if (Objects.equals(values.get(key), base.settings().values().get(key))
+                    && (hasEveryRegion || !key.equals(HomeSettings.REPLICAS_BY_REGION.key()))) {
+                values.compute(key, (_, _) -> survivor.settings().values().get(key));
+            }
+        }
+        return new Settings(values);
+    }
+
+    /** Names each change of the lost history that home lacks. */
+    public List<String> listDifferences() {
+        List<String> differences = new ArrayList<>();
+        for (long id : indexIds) {
+            Entry last = findEntry(survivor, id);
+            Entry homeEntry = findCounterpart(id, last);
+            String name = Objects.requireNonNull(last != null ? last : findEntry(base, id))
+                    .index()
+                    .name();
+            if (isDefinitionLost(id, homeEntry)) {
+                differences.add("index [" + name + "] "
+                        + describeDifference(describeDefinition(last), describeDefinition(homeEntry)));
+                continue;
+            }
+            Map<String, Optional<Boolean>> lastAliases = collectAliases(last);
+            List<String> aliases = listChangedKeys(collectAliases(findEntry(base, id)), lastAliases);
+            aliases.retainAll(listChangedKeys(collectAliases(homeEntry), lastAliases));
+            aliases.forEach(alias -> differences.add("index [" + name + "] "
+                    + (lastAliases.containsKey(alias) ? "had" : "lacked") + " the alias [" + alias + "]"));
+        }
+        Map<String, String> lastValues = survivor.settings().values();
+        List<String> keys = listChangedKeys(base.settings().values(), lastValues);
+        keys.retainAll(listChangedKeys(home.settings().values(), lastValues));
+        keys.forEach(key -> differences.add("the cluster setting [" + key + "] was [" + lastValues.get(key) + "]"));
+        return differences;
+    }
+
+    private static String describeDifference(@Nullable Definition last, @Nullable Definition current) {
+        if (last == null) {
+            return "was deleted for good";
+        }
+        if (last.deletedAtMillis() != null) {
+            return "was deleted, and retained with writes that home lacks";
+        }
+        if (current == null
+                || current.deletedAtMillis() != null
+                || !current.name().equals(last.name())) {
+            return "existed under that name";
+        }
+        return "had another layout or indexing version in the regions "
+                + listChangedKeys(last.layoutsByRegion(), current.layoutsByRegion());
+    }
+
+    /** The rows of an index are loaded into home's own index of its name, if there is one. */
+    private @Nullable Entry findCounterpart(long id, @Nullable Entry last) {
+        Entry entry = findHomeEntry(id);
+        if (entry != null || last == null || last.deletion() != null || id <= sharedSeqNo) {
+            return entry;
+        }
+        return home.findIndex(last.index().name())
+                .filter(index -> index.id() > sharedSeqNo)
+                .map(index -> new Entry(index, null))
+                .orElse(null);
+    }
+
+    /** After the shared position, one id can denote an index of home and another of the lost history. A copy counts as restored. */
+    private @Nullable Entry findHomeEntry(long id) {
+        Entry entry = findEntry(home, id);
+        return entry == null || (id > sharedSeqNo && entry.index().restoreSeqNo() == 0) ? null : entry;
+    }
+
+    private static @Nullable Entry findEntry(Catalog catalog, long id) {
+        return catalog.findIndex(id)
+                .map(index -> new Entry(index, null))
+                .or(() -> catalog.findDeletedIndex(id).map(deleted -> new Entry(deleted.index(), deleted)))
+                .orElse(null);
+    }
+
+    private @Nullable Definition describeDefinition(@Nullable Entry entry) {
+        if (entry == null) {
+            return null;
+        }
+        IndexMetadata index = new CatalogEditor(
+                        home.withIndexes(List.of()), editor.seqNo(), editor.replicaCountsByRegion())
+                .addRestoredIndex(entry.index(), 1)
+                .indexes()
+                .getFirst();
+        Map<Layout, RenderedLayout> renderedLayouts = new HashMap<>();
+        index.generations()
+                .forEach(generation ->
+                        renderedLayouts.computeIfAbsent(generation.layout(), RenderedLayout::renderLayout));
+        Map<String, RenderedLayout> layoutsByRegion = new TreeMap<>();
+        for (String region : home.topology().listRegions()) {
+            layoutsByRegion.put(
+                    region,
+                    renderedLayouts.get(index.getActiveGeneration(region).layout()));
+        }
+        return new Definition(
+                index.name(),
+                entry.deletion() == null ? null : entry.deletion().deletedAtMillis(),
+                layoutsByRegion,
+                Objects.requireNonNull(
+                        renderedLayouts.get(index.getTargetGeneration().layout())));
+    }
+
+    private static Map<String, Optional<Boolean>> collectAliases(@Nullable Entry entry) {
+        return entry == null ? new TreeMap<>() : entry.collectAliases();
+    }
+
+    private static <V> List<String> listChangedKeys(Map<String, V> first, Map<String, V> second) {
+        Set<String> keys = new TreeSet<>(first.keySet());
+        keys.addAll(second.keySet());
+        keys.removeIf(key -> Objects.equals(first.get(key), second.get(key)));
+        return new ArrayList<>(keys);
+    }
+}

@@ -1,0 +1,202 @@
+package dev.tidemark.home.catalog;
+
+import static dev.tidemark.home.TestTopology.TOPOLOGY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.mapping.Layouts;
+import dev.tidemark.protocol.history.CatalogTransition;
+import dev.tidemark.protocol.home.RebuildOptions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
+
+class CatalogRecoveryTest {
+    private static final long SHARED_SEQ_NO = 100;
+    private static final long RESUME_SEQ_NO = 1_000;
+    private static final String HIDING_MAPPINGS = "{'mappings':{'_source':{'excludes':['phone']}}}";
+
+    private Catalog base = Catalog.create(0, History.EMPTY, TOPOLOGY, List.of(), Settings.DEFAULTS);
+    private Catalog survivor = base;
+    private Catalog home = base;
+
+    @BeforeEach
+    void restoreHome() {
+        for (String name : List.of("items", "orders", "customers")) {
+            base = createEditor(base).createIndex(name, parseLayout("{}", 3));
+        }
+        base = setAliases(base, "items", "shop");
+        base = new DeletedIndexEditor(createEditor(base)).deleteIndex("customers", 1);
+        survivor = base.withSeqNo(SHARED_SEQ_NO);
+        home = base.withSeqNo(RESUME_SEQ_NO).withWriteHold(WriteHold.createForBackup(base, SHARED_SEQ_NO));
+    }
+
+    @Test
+    void changesNothingIfTheLostHistoryHasOnlyWrites() {
+        assertThat(createRecovery().mergeCatalogs()).isSameAs(home);
+        assertThat(createRecovery().listDifferences()).isEmpty();
+    }
+
+    @Test
+    void givesEachRegionItsLayoutAfterACanaryRebuild() {
+        RebuildOptions options = RebuildOptions.extractOptions(parseObject("{'cutover':'manual'}"));
+        survivor = createEditor(survivor).beginRebuild("items", parseLayout(HIDING_MAPPINGS, 3), options, _ -> true);
+        survivor = createEditor(survivor).allowCutover("items", "eu");
+        survivor = createEditor(survivor).cutOverRegion(survivor.getIndex("items"), "eu");
+
+        recoverCatalog("index [items] had another layout or indexing version in the regions [eu]");
+
+        IndexMetadata index = createEditor(home).replaceGenerations(0).getIndex("items");
+        assertThat(index.getActiveGeneration("eu").layout().mappingsJson()).contains("phone");
+        assertThat(index.getActiveGeneration("us").layout().mappingsJson()).doesNotContain("phone");
+        assertThat(index.aliases()).containsExactly("shop");
+    }
+
+    @Test
+    void keepsTheIdAndTheIndexingVersionOfEachIndex() {
+        RebuildOptions options = RebuildOptions.extractOptions(parseObject("{}"));
+        survivor = createEditor(survivor).beginRebuild("items", parseLayout("{}", 4), options, _ -> true);
+        survivor = createEditor(survivor).cutOverRegion(survivor.getIndex("items"), "eu");
+        survivor = createEditor(survivor).createIndex("added", parseLayout("{}", 2));
+
+        recoverCatalog(
+                "index [items] had another layout or indexing version in the regions [eu, us]",
+                "index [added] existed under that name");
+
+        assertThat(getLayout(home, "items").indexingVersion()).isEqualTo(4);
+        assertThat(getLayout(home, "added").indexingVersion()).isEqualTo(2);
+        assertThat(home.getIndex("added").id())
+                .isEqualTo(survivor.getIndex("added").id());
+    }
+
+    @Test
+    void repeatsAChangeInPlace() {
+        survivor = replaceLayout(survivor, "{'mappings':{'properties':{'color':{'type':'keyword'}}}}");
+
+        recoverCatalog("index [items] had another layout or indexing version in the regions [eu, us]");
+
+        assertThat(getLayout(home, "items")).isEqualTo(getLayout(survivor, "items"));
+        assertThat(home.getIndex("items").getTargetGeneration().number()).isGreaterThan(1);
+    }
+
+    @Test
+    void repeatsDeletionsPurgesAndMovedNames() {
+        survivor = new DeletedIndexEditor(createEditor(survivor))
+                .purgeIndex(base.deletedIndexes().getFirst().getUuid());
+        survivor = new DeletedIndexEditor(createEditor(survivor)).deleteIndex("items", 2);
+        survivor = setAliases(survivor, "orders", "items", "shop");
+
+        recoverCatalog(
+                "index [items] was deleted, and retained with writes that home lacks",
+                "index [orders] had the alias [items]",
+                "index [orders] had the alias [shop]",
+                "index [customers] was deleted for good");
+
+        assertThat(home.indexes()).extracting(IndexMetadata::name).containsExactly("orders");
+        assertThat(home.getIndex("shop").name()).isEqualTo("orders");
+        assertThat(home.deletedIndexes())
+                .extracting(deleted -> deleted.index().name())
+                .containsExactly("items");
+    }
+
+    @Test
+    void repeatsClusterSettingsAndTheClusterVersion() {
+        home = home.withClusterVersion(ClusterVersion.V0_3);
+        survivor = createEditor(survivor).updateSettings(Map.of("placement.replace_after", "24h"), List.of());
+
+        recoverCatalog("the cluster setting [placement.replace_after] was [24h]");
+
+        assertThat(home.settings()).isEqualTo(survivor.settings());
+        assertThat(home.clusterVersion()).isEqualTo(ClusterVersion.LATEST);
+    }
+
+    @Test
+    void keepsTheChangesOfHomeAndNamesEachConflict() {
+        survivor = replaceLayout(survivor, HIDING_MAPPINGS);
+        survivor = createEditor(survivor).createIndex("added", parseLayout(HIDING_MAPPINGS, 3));
+        home = replaceLayout(home, "{'settings':{'number_of_replicas':0}}");
+        home = createEditor(home).createIndex("added", parseLayout("{}", 3));
+        home = createEditor(home).createIndex("own", parseLayout("{}", 3));
+
+        assertThat(createRecovery().mergeCatalogs()).isSameAs(home);
+        assertThat(createRecovery().listDifferences())
+                .containsExactly(
+                        "index [items] had another layout or indexing version in the regions [eu, us]",
+                        "index [added] had another layout or indexing version in the regions [eu, us]");
+    }
+
+    @Test
+    void keepsAnIndexOfHomeThatHasTheIdOfALostOne() {
+        survivor = createEditor(survivor).createIndex("lost", parseLayout("{}", 3));
+        home = createEditor(home.withSeqNo(SHARED_SEQ_NO))
+                .createIndex("own", parseLayout("{}", 3))
+                .withSeqNo(RESUME_SEQ_NO);
+
+        assertThat(createRecovery().mergeCatalogs()).isSameAs(home);
+        assertThat(createRecovery().listDifferences()).containsExactly("index [lost] existed under that name");
+    }
+
+    @Test
+    void onlyAddsIndexesWithoutAHold() {
+        home = home.withWriteHold(null);
+        survivor = replaceLayout(survivor, HIDING_MAPPINGS);
+        survivor = createEditor(survivor).createIndex("added", parseLayout("{}", 3));
+
+        Catalog merged = createRecovery().mergeCatalogs();
+
+        assertThat(merged.getIndex("items")).isEqualTo(home.getIndex("items"));
+        assertThat(merged.findIndex("added")).isPresent();
+    }
+
+    /** Also checks that a repetition changes nothing. */
+    private void recoverCatalog(String... expectedDifferences) {
+        assertThat(createRecovery().listDifferences()).containsExactly(expectedDifferences);
+        home = createRecovery().mergeCatalogs();
+        assertThat(createRecovery().listDifferences()).isEmpty();
+        assertThat(createRecovery().mergeCatalogs()).isSameAs(home);
+    }
+
+    private CatalogRecovery createRecovery() {
+        return new CatalogRecovery(createEditor(home), CatalogTransition.create(base, survivor, SHARED_SEQ_NO));
+    }
+
+    private static CatalogEditor createEditor(Catalog catalog) {
+        return new CatalogEditor(catalog, catalog.seqNo() + 1, Map.of());
+    }
+
+    private static Catalog setAliases(Catalog catalog, String indexName, String... aliases) {
+        long seqNo = catalog.seqNo() + 1;
+        return catalog.replaceIndex(catalog.getIndex(indexName).withAliases(List.of(aliases), Map.of(), seqNo), seqNo);
+    }
+
+    private static Catalog replaceLayout(Catalog catalog, String definition) {
+        IndexMetadata index = catalog.getIndex("items");
+        return catalog.replaceIndex(
+                index.withGenerations(
+                        List.of(index.getTargetGeneration().withLayout(parseLayout(definition, 3))),
+                        index.activeGenerations(),
+                        null),
+                catalog.seqNo() + 1);
+    }
+
+    private static Layout getLayout(Catalog catalog, String indexName) {
+        return catalog.getIndex(indexName).getTargetGeneration().layout();
+    }
+
+    private static Layout parseLayout(String definition, int indexingVersion) {
+        return Layouts.parseLayout(parseObject(definition), null, Settings.DEFAULTS, indexingVersion);
+    }
+
+    private static ObjectNode parseObject(String json) {
+        return (ObjectNode) Json.MAPPER.readTree(json.replace('\'', '"'));
+    }
+}

@@ -1,0 +1,15 @@
+# 898. `recover` omitted what had happened to deleted indexes
+
+**Found by** an independent model tester of the operator's tools, on real processes.
+
+**How it showed.** An index was written and deleted after the backup. After `recover`, its `_restore` returned the backup's content. One that was created and deleted was missing, and a purged one was back.
+
+**Cause.** `recover` exported only live indexes, and repeated a deletion with a bare `DELETE`.
+
+**Fix.** [Home merges the survivor's catalog](../catalog-recovery.md), with its deleted indexes and purges. The rows of a retained index come from the relays' logs alone, and are loaded while it is live as `recovering-ID`.
+
+**Test.** `CatalogRecoveryTest.repeatsDeletionsPurgesAndMovedNames`; `BackupIT.recoversTheWritesAfterABackupInOneCommand`.
+
+**Cost.** An export has two encoded catalogs in its first line. A region that follows home during the hold backfills each changed index once more. A repeated purge is final at home.
+
+**What remains.** `export` and `load` by hand do not cover deleted indexes. The manual says so.
