@@ -12,4 +12,4 @@
 
 **Cost.** That of [898](898-recover-omits-deleted-indexes.md).
 
-**What remains.** The re-seed drops a rebuild to which no region had switched, also if its `_source` filter already applied. `recover` names it and exits with 1, but the field is returned until the rebuild is repeated.
+**The same mistake.** The re-seed dropped a rebuild to which no region had switched, although its `_source` filter already applied. It now completes such a rebuild (`CatalogRecoveryTest.completesARebuildWhoseSourceFilterAlreadyApplies`). Any other running rebuild is dropped, which `recover` names.

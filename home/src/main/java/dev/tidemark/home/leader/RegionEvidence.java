@@ -1,5 +1,6 @@
 package dev.tidemark.home.leader;
 
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
@@ -58,7 +59,11 @@ final class RegionEvidence {
 
     /** Without an export, {@link ExportCoverage#allowsMissingWrites} applies only to the regions that have not reported. */
     Catalog completeHold(WriteHoldEditor editor, ExportCoverage coverage) {
-        if (proposer.getCatalog().writeHold() != null) {
+        WriteHold hold = proposer.getCatalog().writeHold();
+        if (hold != null) {
+            if (coverage.seqNo() == 0) {
+                requireNoExports(hold);
+            }
             if (!coverage.allowsMissingWrites() || coverage.seqNo() == 0) {
                 requireNoLostWrites(coverage);
             }
@@ -72,6 +77,19 @@ final class RegionEvidence {
     CheckWriteHoldRequest.Result checkRegions(ExportCoverage coverage) {
         return new CheckWriteHoldRequest.Result(
                 listUnknownRegions(coverage), collectLostSeqNos(coverage), coverage.gatewayRegion());
+    }
+
+    /** After a re-seed every region follows home, and only the exports have the lost writes. */
+    private void requireNoExports(WriteHold hold) {
+        Catalog catalog = proposer.getCatalog();
+        long beginSeqNo = hold.backupSeqNo() > 0 ? hold.backupSeqNo() : catalog.knownLossSeqNo();
+        if (catalog.history().reseedSeqNo() > beginSeqNo || hold.reseedDeferred() || !hold.pendingIndexNames().isEmpty()) {
+            throw new ApiException(
+                    409,
+                    "write_hold_conflict_exception",
+                    "home still holds writes: a region had lost writes, which now only its exports may have. Run"
+                            + " 'tidemark load' for each of those files, or accept their loss with 'tidemark resume-writes --skip-exports'");
+        }
     }
 
     private void requireNoLostWrites(ExportCoverage coverage) {

@@ -1,5 +1,6 @@
 package dev.tidemark.home.catalog;
 
+import dev.tidemark.core.catalog.Rebuild;
 import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +60,19 @@ class CatalogRecoveryTest {
         assertThat(index.getActiveGeneration("eu").layout().mappingsJson()).contains("phone");
         assertThat(index.getActiveGeneration("us").layout().mappingsJson()).doesNotContain("phone");
         assertThat(index.aliases()).containsExactly("shop");
+    }
+
+    @Test
+    void completesARebuildWhoseSourceFilterAlreadyApplies() {
+        RebuildOptions options = RebuildOptions.extractOptions(parseObject("{}"));
+        survivor = createEditor(survivor).beginRebuild("items", parseLayout(HIDING_MAPPINGS, 3), options, _ -> true);
+        IndexMetadata index = survivor.getIndex("items");
+        Rebuild announced = CatalogEditor.getRebuild(index).withSourceFilterSeqNo(survivor.seqNo());
+        survivor = survivor.replaceIndex(index.withGenerations(index.generations(), index.activeGenerations(), announced), survivor.seqNo());
+
+        recoverCatalog("index [items] had another layout or indexing version in the regions [eu, us]");
+
+        assertThat(getLayout(home, "items").mappingsJson()).contains("phone");
     }
 
     @Test

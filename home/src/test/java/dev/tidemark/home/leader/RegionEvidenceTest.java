@@ -1,5 +1,6 @@
 package dev.tidemark.home.leader;
 
+import dev.tidemark.protocol.home.ReseedRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +52,16 @@ class RegionEvidenceTest {
         reportFollower("eu-1");
 
         assertThat(completeHold(NO_EXPORT)).isNull();
+    }
+
+    @Test
+    void keepsTheHoldAfterAReseedHasDiscardedTheLostWrites() {
+        reportLostWrites(EXPORT_SEQ_NO, "eu-1", "eu-2");
+        home.call(new ReseedRequest());
+        List.of("us-1", "eu-1", "eu-2").forEach(this::reportFollower);
+
+        assertThatThrownBy(() -> completeHold(NO_EXPORT)).hasMessageContaining("only its exports");
+        assertThat(recordLoad("items", createCoverage(EXPORT_SEQ_NO), "items")).isNull();
     }
 
     @Test

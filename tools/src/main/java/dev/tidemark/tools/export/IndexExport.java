@@ -49,6 +49,7 @@ public final class IndexExport {
     /** For an index that the region does not serve, the position from which the logs must have every write. */
     private final long readPointSeqNo;
 
+    private final long servedSeqNo;
     private final boolean isServed;
     private final LogTail tail = new LogTail();
     private final ExportHeader header;
@@ -64,6 +65,7 @@ public final class IndexExport {
         this.backup = backup;
         this.log = log;
         RegionHistory readPoint = survivor.readPoint();
+        servedSeqNo = readPoint.watermark();
         region = survivor.logEnd();
         History history = new History(region.epochs());
         Catalog backupCatalog = backup.readCatalog();
@@ -223,10 +225,23 @@ public final class IndexExport {
                     allowsGap);
         }
         if (lastMissingSeqNo > 0) {
+            requireLatestRegion();
             String gap = "the relays' logs lack records between " + (isServed ? "the region's watermark " : "seq_no ")
                     + readPointSeqNo + " and seq_no " + lastMissingSeqNo
                     + ", so the file lacks those writes and deletes";
             reportGap(gap, lastMissingSeqNo, allowsGap);
+        }
+    }
+
+    /** The replicas of a region with a later read point have the writes that the logs lack, so no option may discard them. */
+    private void requireLatestRegion() throws IOException {
+        JsonNode regions = gateway.executeWithRetries(RestRequest.create("GET", "/_replication"), RETRY_TIMEOUT).requireJson().path("regions");
+        for (Map.Entry<String, JsonNode> other : regions.properties()) {
+            long watermark = other.getValue().path("watermark").asLong(0);
+            if (other.getValue().path("history_mismatch").asBoolean(false) && watermark > servedSeqNo && watermark <= region.watermark()) {
+                throw new IOException("the relays' logs lack records after the region's watermark " + servedSeqNo + ", which region ["
+                        + other.getKey() + "] serves through seq_no " + watermark + "; use a gateway of that region");
+            }
         }
     }
 

@@ -68,6 +68,7 @@ class IndexExportTest {
     private final Map<String, DeletePage> tailPagesByRelay = new HashMap<>();
 
     private @Nullable History homeHistory;
+    private long remoteWatermark = READ_POINT_SEQ_NO;
 
     @BeforeAll
     static void createBackup(@TempDir Path storeDirectory) {
@@ -152,6 +153,16 @@ class IndexExportTest {
                 .contains(
                         "{'_id':'in-gap','_version':2,'_source':null}",
                         "{'_id':'after-gap','_version':2,'_source':null}");
+    }
+
+    @Test
+    void namesTheRegionThatServesTheWritesOfAGap() {
+        tailPagesByRelay.put("eu-1", createTailPage(GAP_END_SEQ_NO, HEAD_SEQ_NO, "after-gap"));
+        remoteWatermark = HEAD_SEQ_NO;
+
+        assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
+                .hasMessageContaining("region [us] serves")
+                .hasMessageNotContaining("--allow-missing-deletes");
     }
 
     @Test
@@ -280,6 +291,7 @@ class IndexExportTest {
     private Object createResponse(URI uri, String requestBody, ServedIndex headIndex, String longestRelay) {
         boolean hasTail = uri.getPath().contains(longestRelay);
         return switch (uri.getPath()) {
+            case "/_replication" -> Map.of("regions", Map.of("us", Map.of("history_mismatch", true, "watermark", remoteWatermark)));
             case "/_history" ->
                 new RegionHistory(
                         "eu",
