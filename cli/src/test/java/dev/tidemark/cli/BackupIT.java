@@ -193,6 +193,7 @@ class BackupIT {
         loadExport(0, "revived");
 
         renameIndex("former", "renamed");
+        cluster.execute(HOME, "DELETE", "/renamed/_alias/feed", "");
         assertThat(loadExport(1, "renamed")).contains("had the alias [feed]");
         cluster.execute(HOME, "PUT", "/renamed/_alias/feed", "");
         loadExport(0, "renamed");

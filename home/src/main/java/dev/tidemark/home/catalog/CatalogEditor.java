@@ -340,9 +340,10 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     /** Ends the waits of a rebuild that a backfill of every generation makes needless. A new region joins the oldest layout. */
     private IndexMetadata settleRebuild(IndexMetadata original) {
         // An announced filter already hides fields, and shows that one region has indexed every document.
-        IndexMetadata index = isRebuildRevocable(original) && getRebuild(original).sourceFilterSeqNo() == 0
-                ? endRebuild(original, Rebuild.State.ABORTED, null).getIndex(original.name())
-                : original;
+        IndexMetadata index =
+                isRebuildRevocable(original) && getRebuild(original).sourceFilterSeqNo() == 0
+                        ? endRebuild(original, Rebuild.State.ABORTED, null).getIndex(original.name())
+                        : original;
         Rebuild rebuild = index.rebuild();
         int oldestNumber = index.generations().stream()
                 .map(Generation::number)

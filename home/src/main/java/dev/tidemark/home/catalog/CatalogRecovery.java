@@ -150,28 +150,25 @@ public final class CatalogRecovery {
         return entries;
     }
 
-    /** The copy keeps home's change positions, so that a later load does not take it for a newer change. */
+    /** A live copy keeps home's change positions, so that a later load does not take it for a newer change. */
     private @Nullable Entry copyEntry(@Nullable Entry source, @Nullable Entry homeEntry) {
         if (source == null) {
             return null;
         }
-        IndexMetadata index = source.index()
-                .withRestore(source.index().name(), editor.seqNo())
-                .withChanges(
-                        homeEntry == null
-                                ? ChangePositions.NONE
-                                : homeEntry.index().changes());
         DeletedIndex deletion = source.deletion();
+        if (deletion != null) {
+            return new Entry(
+                    source.index(),
+                    deletion.withHighestGenerationNumber(
+                            getHighestGenerationNumber(source.index().id())));
+        }
+        ChangePositions changes =
+                homeEntry == null ? ChangePositions.NONE : homeEntry.index().changes();
         return new Entry(
-                index,
-                deletion == null
-                        ? null
-                        : new DeletedIndex(
-                                index,
-                                getHighestGenerationNumber(index.id()),
-                                deletion.deletedAtMillis(),
-                                deletion.retentionMillis(),
-                                deletion.elapsedMillis()));
+                source.index()
+                        .withRestore(source.index().name(), editor.seqNo())
+                        .withChanges(changes),
+                null);
     }
 
     private IndexMetadata mergeAliases(IndexMetadata index, @Nullable Entry homeEntry) {
@@ -308,10 +305,18 @@ public final class CatalogRecovery {
                 .orElse(null);
     }
 
-    /** After the shared position, one id can denote an index of home and another of the lost history. A copy counts as restored. */
+    /** After the shared position, one id can denote an index of home and another of the lost history. A live copy counts as restored. */
     private @Nullable Entry findHomeEntry(long id) {
         Entry entry = findEntry(home, id);
-        return entry == null || (id > sharedSeqNo && entry.index().restoreSeqNo() == 0) ? null : entry;
+        return entry == null
+                        || id <= sharedSeqNo
+                        || entry.index().restoreSeqNo() > 0
+                        || (entry.deletion() != null
+                                && survivor.findDeletedIndex(id)
+                                        .map(DeletedIndex::index)
+                                        .equals(Optional.of(entry.index())))
+                ? entry
+                : null;
     }
 
     private static @Nullable Entry findEntry(Catalog catalog, long id) {

@@ -1,11 +1,11 @@
 package dev.tidemark.home.leader;
 
-import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.catalog.WriteHoldEditor;
@@ -83,7 +83,9 @@ final class RegionEvidence {
     private void requireNoExports(WriteHold hold) {
         Catalog catalog = proposer.getCatalog();
         long beginSeqNo = hold.backupSeqNo() > 0 ? hold.backupSeqNo() : catalog.knownLossSeqNo();
-        if (catalog.history().reseedSeqNo() > beginSeqNo || hold.reseedDeferred() || !hold.pendingIndexNames().isEmpty()) {
+        if (catalog.history().reseedSeqNo() > beginSeqNo
+                || hold.reseedDeferred()
+                || !hold.pendingIndexNames().isEmpty()) {
             throw new ApiException(
                     409,
                     "write_hold_conflict_exception",

@@ -1,6 +1,5 @@
 package dev.tidemark.home.catalog;
 
-import dev.tidemark.core.catalog.Rebuild;
 import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.mapping.Layouts;
@@ -68,7 +68,8 @@ class CatalogRecoveryTest {
         survivor = createEditor(survivor).beginRebuild("items", parseLayout(HIDING_MAPPINGS, 3), options, _ -> true);
         IndexMetadata index = survivor.getIndex("items");
         Rebuild announced = CatalogEditor.getRebuild(index).withSourceFilterSeqNo(survivor.seqNo());
-        survivor = survivor.replaceIndex(index.withGenerations(index.generations(), index.activeGenerations(), announced), survivor.seqNo());
+        survivor = survivor.replaceIndex(
+                index.withGenerations(index.generations(), index.activeGenerations(), announced), survivor.seqNo());
 
         recoverCatalog("index [items] had another layout or indexing version in the regions [eu, us]");
 
@@ -108,18 +109,19 @@ class CatalogRecoveryTest {
                 .purgeIndex(base.deletedIndexes().getFirst().getUuid());
         survivor = new DeletedIndexEditor(createEditor(survivor)).deleteIndex("items", 2);
         survivor = setAliases(survivor, "orders", "items", "shop");
+        survivor = createEditor(survivor).createIndex("added", parseLayout("{}", 3));
+        survivor = new DeletedIndexEditor(createEditor(survivor)).deleteIndex("added", 3);
 
         recoverCatalog(
                 "index [items] was deleted, and retained with writes that home lacks",
                 "index [orders] had the alias [items]",
                 "index [orders] had the alias [shop]",
-                "index [customers] was deleted for good");
+                "index [customers] was deleted for good",
+                "index [added] was deleted, and retained with writes that home lacks");
 
         assertThat(home.indexes()).extracting(IndexMetadata::name).containsExactly("orders");
         assertThat(home.getIndex("shop").name()).isEqualTo("orders");
-        assertThat(home.deletedIndexes())
-                .extracting(deleted -> deleted.index().name())
-                .containsExactly("items");
+        assertThat(home.deletedIndexes()).isEqualTo(survivor.deletedIndexes());
     }
 
     @Test

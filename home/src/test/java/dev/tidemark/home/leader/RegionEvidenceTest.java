@@ -1,6 +1,5 @@
 package dev.tidemark.home.leader;
 
-import dev.tidemark.protocol.home.ReseedRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import dev.tidemark.protocol.home.CompleteWriteHoldRequest;
 import dev.tidemark.protocol.home.ExportCoverage;
 import dev.tidemark.protocol.home.GetReplicationRequest;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
+import dev.tidemark.protocol.home.ReseedRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

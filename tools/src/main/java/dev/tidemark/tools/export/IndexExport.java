@@ -235,12 +235,17 @@ public final class IndexExport {
 
     /** The replicas of a region with a later read point have the writes that the logs lack, so no option may discard them. */
     private void requireLatestRegion() throws IOException {
-        JsonNode regions = gateway.executeWithRetries(RestRequest.create("GET", "/_replication"), RETRY_TIMEOUT).requireJson().path("regions");
+        JsonNode regions = gateway.executeWithRetries(RestRequest.create("GET", "/_replication"), RETRY_TIMEOUT)
+                .requireJson()
+                .path("regions");
         for (Map.Entry<String, JsonNode> other : regions.properties()) {
             long watermark = other.getValue().path("watermark").asLong(0);
-            if (other.getValue().path("history_mismatch").asBoolean(false) && watermark > servedSeqNo && watermark <= region.watermark()) {
-                throw new IOException("the relays' logs lack records after the region's watermark " + servedSeqNo + ", which region ["
-                        + other.getKey() + "] serves through seq_no " + watermark + "; use a gateway of that region");
+            if (other.getValue().path("history_mismatch").asBoolean(false)
+                    && watermark > servedSeqNo
+                    && watermark <= region.watermark()) {
+                throw new IOException("the relays' logs lack records after the region's watermark " + servedSeqNo
+                        + ", which region [" + other.getKey() + "] serves through seq_no " + watermark
+                        + "; use a gateway of that region");
             }
         }
     }

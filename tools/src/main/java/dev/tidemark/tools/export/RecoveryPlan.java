@@ -98,7 +98,7 @@ public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sh
             if (rebuild != null
                     && rebuild.state() == Rebuild.State.STARTED
                     && rebuild.rollbackSeqNo() == 0
- && rebuild.sourceFilterSeqNo() == 0
+                    && rebuild.sourceFilterSeqNo() == 0
                     && !index.activeGenerations()
                             .containsValue(index.getTargetGeneration().number())) {
                 steps.add("the re-seed has dropped the running rebuild of index [" + index.name()

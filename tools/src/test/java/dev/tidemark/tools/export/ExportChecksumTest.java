@@ -10,6 +10,7 @@ import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.tools.load.DocumentReader;
 import dev.tidemark.tools.load.InputFile;
 import dev.tidemark.tools.load.InputOptions;
+import dev.tidemark.tools.load.Row;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,7 +110,10 @@ class ExportChecksumTest {
         List<String> ids = new ArrayList<>();
         try (InputFile file = new InputFile(path, new InputOptions(), _ -> {})) {
             DocumentReader reader = new DocumentReader(file, List.of(), _ -> {});
-            while (reader.readDocument(row -> ids.add(row.reason())) instanceof DocumentReader.Document document) {
+            Consumer<Row.Rejected> rejectionConsumer = row -> ids.add(row.reason());
+            for (var document = reader.readDocument(rejectionConsumer);
+                    document != null;
+                    document = reader.readDocument(rejectionConsumer)) {
                 ids.add(document.id());
             }
         }

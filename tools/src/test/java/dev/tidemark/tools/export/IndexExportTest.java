@@ -291,7 +291,8 @@ class IndexExportTest {
     private Object createResponse(URI uri, String requestBody, ServedIndex headIndex, String longestRelay) {
         boolean hasTail = uri.getPath().contains(longestRelay);
         return switch (uri.getPath()) {
-            case "/_replication" -> Map.of("regions", Map.of("us", Map.of("history_mismatch", true, "watermark", remoteWatermark)));
+            case "/_replication" ->
+                Map.of("regions", Map.of("us", Map.of("history_mismatch", true, "watermark", remoteWatermark)));
             case "/_history" ->
                 new RegionHistory(
                         "eu",
