@@ -319,7 +319,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
 
     /**
      * Replaces each generation with one of the same layout, which every region must backfill. The numbers are above
-     * {@code highestNumber} and the catalog's. A rebuild that no region applies yet is dropped; in any other, the
+     * {@code highestNumber} and the catalog's. A rebuild to which no region has switched is dropped; in any other, the
      * regions that may cut over do so, and the others keep their layouts.
      */
     public Catalog replaceGenerations(int highestNumber) {
@@ -339,11 +339,9 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
 
     /** Ends the waits of a rebuild that a backfill of every generation makes needless. A new region joins the oldest layout. */
     private IndexMetadata settleRebuild(IndexMetadata original) {
-        // An announced filter already hides fields, and shows that one region has indexed every document.
-        IndexMetadata index =
-                isRebuildRevocable(original) && getRebuild(original).sourceFilterSeqNo() == 0
-                        ? endRebuild(original, Rebuild.State.ABORTED, null).getIndex(original.name())
-                        : original;
+        IndexMetadata index = isRebuildRevocable(original)
+                ? endRebuild(original, Rebuild.State.ABORTED, null).getIndex(original.name())
+                : original;
         Rebuild rebuild = index.rebuild();
         int oldestNumber = index.generations().stream()
                 .map(Generation::number)

@@ -79,10 +79,24 @@ public final class CatalogRecovery {
         this.editor = editor;
         home = editor.catalog();
         base = transition.base().decodeCatalog();
-        survivor = transition.survivor().decodeCatalog();
+        survivor = completeAnnouncedCutovers(transition.survivor().decodeCatalog());
         sharedSeqNo = transition.sharedSeqNo();
         indexIds.addAll(base.collectStoredIndexIds());
         indexIds.addAll(survivor.collectStoredIndexIds());
+    }
+
+    /** A re-seed would drop such a rebuild, although its filter hides fields, and the cutover that followed may be lost with home. */
+    private static Catalog completeAnnouncedCutovers(Catalog catalog) {
+        Catalog next = catalog;
+        for (IndexMetadata index : catalog.indexes()) {
+            if (index.rebuild() != null && index.rebuild().sourceFilterSeqNo() > 0) {
+                for (String region : index.listBuildingRegions()) {
+                    next = new CatalogEditor(next, next.seqNo(), Map.of())
+                            .cutOverRegion(next.getIndex(index.name()), region);
+                }
+            }
+        }
+        return next;
     }
 
     /** Without a write hold, clients may depend on home's definitions, so only missing indexes are added. */
