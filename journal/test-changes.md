@@ -837,3 +837,15 @@ has [bug 888](bugs/888-rescore-pages-repeat-hits.md). `RankingTest` checks that 
 | `changes_pipeline_crash_skips_changes`, `changes_from_start_restart_misses_deletes`, `changes_command_alters_unpaired_surrogate` | The tester's scripts, with `--exec` in place of the pipe. The first also checks that consumers do not overlap. The second no longer accepts a failed second run, and compares whole sources. |
 | `feed_campaign` | Stricter. The command's first listing is under faults too, its consumer is killed, a 410 no longer skips the comparison, and its stream must have every saved write. |
 | `examples/postgresql/test.sh` | Two more steps. A trigger in place of a rule records the sent rows, because PostgreSQL refuses that rule for a `DELETE` in `WITH`. |
+
+## The end of the write hold, and the recovery of the catalog
+
+Not yet read by a second reader.
+
+| test | change |
+| --- | --- |
+| `BackupIT`, the index `renamed` | A restore now keeps the alias, so the test deletes it to get the same conflict. |
+| `WriteHoldTest` | Its loads accept missing writes, because its home gets no reports. `RegionEvidenceTest` covers the default. |
+| `BackupIT.holdsWritesUntilEveryExportIsLoaded` | The file with an appended fragment is now refused whole, in place of one rejected row. It must still leave the hold in force. |
+| `IndexExportTest.doesNotSearchAnotherIndexForOneThatWasRestoredAfterTheReadPoint` | That export now succeeds from the logs alone, and must have exactly their rows. |
+| `IndexExportTest.repeatsOnlyTheDeletionsOfIndexesFromTheSharedHistory` | Removed with its method. `CatalogRecoveryTest.keepsTheChangesOfHomeAndNamesEachConflict` requires that home's own index stays. |

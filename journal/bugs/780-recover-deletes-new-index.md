@@ -9,6 +9,6 @@ It deleted the index as one "which was deleted after the backup". The same happe
 
 **Fix.** So does `recover`. By reading, it now also repeats the lost deletion of an index that is newer than the backup, but older than the rolled-back disks.
 
-**Tests.** `IndexExportTest.repeatsOnlyTheDeletionsOfIndexesFromTheSharedHistory`; `operator_recover_deletes_new_index`.
+**Tests.** `CatalogRecoveryTest.keepsTheChangesOfHomeAndNamesEachConflict`; `operator_recover_deletes_new_index`.
 
 **Cost.** One more request to each relay.

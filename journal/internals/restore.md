@@ -84,7 +84,7 @@ NDJSON and bulks cannot hold a line break between a source's JSON tokens, so tha
 | The index was created | Creates it. |
 | It was deleted and created again | Replaces the restored index. It fails if the recovered home has saved a write or a delete in that. |
 | Its aliases, `allow_recreate`, `skip_writes_to_deleted`, `deleted_retention` or `number_of_replicas` changed | Changes them after the rows. It fails rather than take an alias from an index that the recovered home has written to. If the recovered home has changed one, even back to its earlier value, it keeps that, names it, and exits with 1. |
-| Its layout changed, or differs between the two regions | Loads the rows, and exits with 1. Run `reseed --before-load`, [rebuild](../../docs/rebuilds.md) it with the first line's definition, and load again. |
+| Its layout changed in any region | During the hold, [copies the definition](../catalog-recovery.md) first. After the hold or a re-seed, or if home has changed it too, loads the rows and exits with 1: [rebuild](../../docs/rebuilds.md) it with the first line's definition, and load again. |
 | It was deleted | Nothing, since it has no export. Delete it again. |
 | It was [restored](../../docs/backup.md#deleted-indexes), and the backup has it as deleted or under another name | Fails without a change. Restore it under the exported name, add its aliases, and load again. |
 | A document was written at the recovered home | Keeps that write, rejects the row by line, and exits with 1. An exported delete wins instead, unless the index has `allow_recreate`, under which the write may be a relisting. |
@@ -146,6 +146,7 @@ is no member after the re-seed, and its gateway may answer 503: add it again wit
 | `GET /_history/home` | For `load`: the same at home's last position, also before the re-seed |
 | `GET /_history/{relay}/deletes?index_id=N&after=N&puts=false` | For `export`: the next deletes, or all writes, in that relay's log |
 | `GET /_history/{relay}/indexes?at=N` | For `export`: the indexes at a position of that log |
+| `POST /_history/catalog/_recover`, `POST /_history/catalog/_compare` | For `recover` and `load`, with a `CatalogTransition`: repeats the lost changes of the catalog; names those that home lacks |
 | `GET /_history/changes?index_id=N&after=N&cursor=N` | For `load`: the earliest write or delete after a position, in the next part of the index |
 | `DELETE /{index}?if_max_seq_no=N`, `POST /_aliases?if_max_seq_no=N` | For `load`: 409 if an index that is deleted, or loses an alias, may have a write above N that is no row of an export |
 | `"_external_version": "10:earlier_put"` in a bulk action | For `load`, with `external_gte`: the row's [last external version](../../docs/writes.md#external-versions). `version` is then its `_version`. |
