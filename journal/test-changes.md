@@ -815,6 +815,7 @@ The other changed tests only gained cases or assertions, or follow a new name or
 | `MappingChangesTest` | A new dynamic `nested` object no longer loses a template's copies, by bug 872, so its case expects no change. Three new cases expect the loss where it remains. |
 | `NestedMappingTest` | Stricter. The rebuild from indexing version 3 to 4 must now confirm `_source`, by bug 291. |
 | `RebuildTest.requiresAConfirmationForARollbackThatUnmasksAHiddenField` | Its set-up confirms `_source`, because a change of the mask now needs that. The assertions are unchanged. |
+| `security_rebuild_error_quotes_excluded_field.py` | Likewise: its rebuild maps a hidden field, and now confirms that. The check is unchanged. |
 
 ## The comparison of `rescore` with OpenSearch
 **Change.** If a generated search has the `score_mode` `avg`, which can lower scores, its first window is 50, so that it covers every generated page. Beyond the window, OpenSearch

@@ -12,4 +12,4 @@ A template counts if its path conditions can match a hidden path, or one below i
 
 **Cost.** Such a definition gets 400 until it is confirmed. An existing index keeps leaking until its mapping is corrected; the changelog has the steps.
 
-**Tests.** `HiddenFieldsTest.findsTheHiddenFieldsThatADefinitionCopies`, `RebuildTest.requiresAConfirmationForAnIndexWhoseTemplateCopiesAHiddenField`.
+**Tests.** `HiddenFieldsTest.findsTheHiddenFieldsThatADefinitionCopies`, `RebuildTest.requiresAConfirmationForAnIndexWhoseTemplateCopiesAHiddenField`. `HiddenFieldsTest.reportsEveryHiddenValueThatRandomLayoutsIndex` compares the function with the fields that indexing yields.

@@ -23,7 +23,8 @@ def reproduce() -> list[str]:
         send_with_role("write", "PUT", "/_doc/1?refresh=true", {"title": "wool coat", "seller_phone": PHONE_NUMBER})
         field = {"type": "keyword" if IS_CONTROL else "long", "doc_values": False}
         mappings = {"_source": SOURCE_FILTER, "properties": {"seller_phone": field}}
-        send_secure_request(cluster, "admin", "POST", f"{url}/_rebuild", {"mappings": mappings})
+        rebuild = {"mappings": mappings, "confirm_field_changes": ["_source"]}
+        send_secure_request(cluster, "admin", "POST", f"{url}/_rebuild", rebuild)
         if not wait_until(lambda: send_with_role("admin", "GET", "/_rebuild")["state"] in ("failed", "active"), 60):
             raise RuntimeError("the rebuild is neither failed nor active after 60 s")
         status = send_with_role("read", "GET", "/_rebuild")

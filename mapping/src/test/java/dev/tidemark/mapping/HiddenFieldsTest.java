@@ -1,10 +1,19 @@
 package dev.tidemark.mapping;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.lucene.index.IndexableField;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 class HiddenFieldsTest {
     private static final String UNINDEXED = "'type': 'keyword', 'index': false, 'doc_values': false";
@@ -74,6 +83,98 @@ class HiddenFieldsTest {
                         createLayout(filter, "{'t': {COPYING}}", properties, previousVersion),
                         createLayout(filter, "{'t': {COPYING}}", properties, 5)))
                 .hasToString(expectedNames);
+    }
+
+    @Test
+    void reportsEveryHiddenValueThatRandomLayoutsIndex() {
+        Random random = new Random(1);
+        int checkedCount = 0;
+        for (int run = 0; run < 2_000; run++) {
+            int[] choices = random.ints(8, 0, 1 << 20).toArray();
+            Layout previous = createRandomLayout(choices);
+            choices[random.nextInt(choices.length)] = random.nextInt(1 << 20);
+            Layout next = createRandomLayout(choices);
+            boolean copiesNothing = HiddenFields.listNewExposures(null, next).isEmpty();
+            boolean exposesNothing =
+                    HiddenFields.listExposedFields(previous, next).isEmpty();
+            for (String path : List.of("e", "e.x", "email", "o.e", "o.x.e", "o.x")) {
+                Set<String> names = collectReceivingFields(next, path);
+                if (copiesNothing && HiddenFields.hidesPath(Schema.of(next), path) && !names.contains(path)) {
+                    assertThat(names).as("%s in %s", path, next).isEmpty();
+                }
+                if (exposesNothing && HiddenFields.hidesPath(Schema.of(previous), path)) {
+                    assertThat(names)
+                            .as("%s from %s to %s", path, previous, next)
+                            .isSubsetOf(collectReceivingFields(previous, path));
+                    checkedCount += names.size();
+                }
+            }
+        }
+        assertThat(checkedCount).isGreaterThan(500);
+    }
+
+    /** Returns the searchable fields that receive a string at {@code path}. */
+    private static Set<String> collectReceivingFields(Layout layout, String path) {
+        Schema schema = Schema.of(layout);
+        ObjectNode source = Json.MAPPER.createObjectNode();
+        source.withObject("/" + path.replace('.', '/'));
+        byte[] bytes = source.toString().replace("{}", "\"value\"").getBytes(UTF_8);
+        Set<String> names = schema.getAllFields().stream()
+                .filter(FieldMapping::isSearchable)
+                .map(FieldMapping::getName)
+                .collect(Collectors.toSet());
+        return schema.listFieldValues("id", bytes, names, () -> {}).stream()
+                .map(IndexableField::name)
+                .collect(Collectors.toSet());
+    }
+
+    private static Layout createRandomLayout(int[] choices) {
+        List<String> filters = List.of(
+                "'excludes': 'e'",
+                "'excludes': 'e*'",
+                "'excludes': '*.e'",
+                "'excludes': 'o.e'",
+                "'excludes': 'o'",
+                "'includes': 'o'",
+                "'includes': '*.e'");
+        List<String> conditions = List.of(
+                "",
+                "'match': 'e',",
+                "'unmatch': 'e',",
+                "'path_match': 'o.*',",
+                "'path_match': 'e*',",
+                "'path_match': '*e',",
+                "'path_unmatch': 'e*',",
+                "'path_unmatch': 'o.*',");
+        List<String> leaves = List.of(
+                "{UNINDEXED}",
+                "{'type': 'keyword'}",
+                "{UNINDEXED, 'fields': {'t': {'type': 'text'}}}",
+                "{'enabled': false}",
+                "{}",
+                "{'dynamic': false}");
+        List<String> objectParameters = List.of(
+                "'dynamic': true",
+                "'dynamic': false",
+                "'enabled': false",
+                "'type': 'nested'",
+                "'type': 'nested', 'dynamic': false");
+        String templates = "{'first': {%s 'mapping': {}}}, "
+                        .formatted(selectChoice(conditions, choices[1]))
+                        .repeat(choices[2] % 2)
+                + "{'second': {%s COPYING}}".formatted(selectChoice(conditions, choices[3]));
+        String property = choices[4] % 4 == 0 ? "" : "'e': " + selectChoice(leaves, choices[4] / 4) + ", ";
+        String innerProperty = choices[5] % 4 == 0 ? "" : "'e': " + selectChoice(leaves, choices[5] / 4);
+        return createLayout(
+                selectChoice(filters, choices[0]),
+                templates,
+                property + "'o': {" + selectChoice(objectParameters, choices[6]) + ", 'properties': {" + innerProperty
+                        + "}}",
+                3 + choices[7] % 3);
+    }
+
+    private static String selectChoice(List<String> values, int choice) {
+        return values.get(choice % values.size());
     }
 
     private static Layout createLayout(String filter, String templates, String properties, int indexingVersion) {
