@@ -50,6 +50,7 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final OversizedBuffers oversizedLiveBuffers;
     private final OversizedBuffers oversizedBackfillBuffers;
 
+    private final UnreadableCommits unreadableCommits = new UnreadableCommits();
     private final AtomicInteger backfillCount = new AtomicInteger();
     private final AtomicInteger verificationEpoch = new AtomicInteger();
 
@@ -140,6 +141,7 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     @Override
     public void deleteShard(ShardId shard) throws IOException {
+        unreadableCommits.listCommits(getShardPath(shard)).forEach(unreadableCommits::removeCommit);
         IOUtils.rm(path.resolve(shard.toString()));
     }
 
@@ -243,6 +245,15 @@ public final class LuceneNodeStorage implements NodeStorage {
     /** Work that yields its core has permits of its own, so that live records never wait for it. */
     OversizedBuffers getOversizedBuffers(boolean yielding) {
         return yielding ? oversizedBackfillBuffers : oversizedLiveBuffers;
+    }
+
+    UnreadableCommits getUnreadableCommits() {
+        return unreadableCommits;
+    }
+
+    /** Returns whether the disk has space for a second copy of {@code directory}, and for its merges. */
+    boolean hasSpaceToReplace(Path directory) {
+        return measureFreeBytes() - diskBudget.computeReserveBytes() > 2 * measureBytes(directory.toFile());
     }
 
     MappingBudget getMappingBudget() {

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
+import dev.tidemark.core.runtime.UnreadableFileException;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardState;
@@ -111,10 +112,15 @@ final class LuceneShardStorage implements ShardStorage {
             if (name.matches()) {
                 long id = Long.parseLong(name.group(1));
                 lastId.accumulateAndGet(id, Math::max);
-                Optional<Commit> commit = loadCommit(id);
-                commit.ifPresent(commits::add);
-                if (commit.isEmpty()) {
-                    deleteCommit(id);
+                try {
+                    Optional<Commit> commit = loadCommit(id);
+                    node.getUnreadableCommits().removeCommit(child);
+                    commit.ifPresent(commits::add);
+                    if (commit.isEmpty()) {
+                        deleteCommit(id);
+                    }
+                } catch (InternalError | UnreadableFileException e) {
+                    handleReadError(id, e);
                 }
             } else {
                 IOUtils.rm(child);
@@ -124,6 +130,23 @@ final class LuceneShardStorage implements ShardStorage {
             commits.set(i, reindexOutdatedDocuments(commits.get(i)));
         }
         return commits;
+    }
+
+    /** Fails the opening until the error has lasted. The commit then keeps its files until another replaces it, if the disk has space. */
+    private void handleReadError(long commitId, Throwable error) throws IOException {
+        Path commitPath = getCommitPath(commitId);
+        if (!node.getUnreadableCommits().recordFailure(commitPath)) {
+            throw new IOException("cannot read the commit " + commitPath + ": " + error, error);
+        }
+        LOG.error("Shard {} omits the unreadable commit {}: {}", shard, commitPath, error.toString());
+        if (!node.hasSpaceToReplace(commitPath)) {
+            deleteUnreadableCommit(commitPath);
+        }
+    }
+
+    private void deleteUnreadableCommit(Path commitPath) throws IOException {
+        IOUtils.rm(commitPath);
+        node.getUnreadableCommits().removeCommit(commitPath);
     }
 
     @Override
@@ -378,7 +401,7 @@ final class LuceneShardStorage implements ShardStorage {
         return reindexed;
     }
 
-    /** Returns nothing for an incomplete, corrupt or unreadable commit. Other errors may be transient. */
+    /** Returns nothing for an incomplete or corrupt commit. Other errors may be transient. */
     private Optional<Commit> loadCommit(long id) throws IOException {
         try {
             Optional<ShardState> state = getStateFile(id, STATE_FORMAT_VERSION).readValue();
@@ -393,7 +416,6 @@ final class LuceneShardStorage implements ShardStorage {
                 | FileNotFoundException
                 | NoSuchFileException
                 | IllegalArgumentException
-                | InternalError
                 | StateFile.CorruptFileException e) {
             LOG.error("Shard {} discards the corrupt commit {}: {}", shard, getCommitPath(id), e.toString());
             return Optional.empty();
@@ -418,9 +440,14 @@ final class LuceneShardStorage implements ShardStorage {
         return getCommitPath(commitId).resolve(name);
     }
 
-    private void writeState(long commitId, ShardState state) {
+    private void writeState(long commitId, ShardState state) throws IOException {
         int version = node.writesNewFormats() ? STATE_FORMAT_VERSION.current() : STATE_FORMAT_VERSION.oldest();
         getStateFile(commitId, new FormatVersion(version, version)).writeValue(state);
+        if (state.isExact()) {
+            for (Path commitPath : node.getUnreadableCommits().listCommits(path)) {
+                deleteUnreadableCommit(commitPath);
+            }
+        }
     }
 
     private StateFile<ShardState> getStateFile(long commitId, FormatVersion version) {

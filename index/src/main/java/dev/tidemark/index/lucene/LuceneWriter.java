@@ -93,6 +93,7 @@ final class LuceneWriter implements ShardWriter {
 
     private final Object syncLock = new Object();
     private Set<String> syncedFiles = Set.of();
+    private @Nullable IOException syncFailure;
     private volatile @Nullable String unindexedDocumentError;
     private volatile boolean limitsSteps;
     private volatile long segmentBytes;
@@ -277,12 +278,20 @@ final class LuceneWriter implements ShardWriter {
         this.bufferBytes = bufferBytes;
     }
 
-    /** Makes the contents of {@code files} durable. Segment files are immutable, so each is synced once. */
+    /** Makes the contents of {@code files} durable. Segment files are immutable, so each is synced once. After a failure, a repeated sync would succeed without the lost pages. */
     void syncFiles(Collection<String> files) throws IOException {
         synchronized (syncLock) {
+            if (syncFailure != null) {
+                throw new IOException("an earlier sync in " + path + " has failed", syncFailure);
+            }
             Set<String> unsynced = new HashSet<>(files);
             unsynced.removeAll(syncedFiles);
-            directory.sync(unsynced);
+            try {
+                directory.sync(unsynced);
+            } catch (IOException e) {
+                syncFailure = e;
+                throw e;
+            }
             syncedFiles = new HashSet<>(files);
         }
     }
