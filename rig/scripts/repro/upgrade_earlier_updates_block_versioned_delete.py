@@ -21,7 +21,9 @@ def reproduce() -> list[str]:
         deployment.stop_nodes()
         deployment.start_nodes()
         deployment.require_green()
-        if not wait_until(lambda: deployment.send_request("GET", "/_cluster/health").body["cluster_version"] >= "0.5", 60):
+        if not wait_until(
+            lambda: deployment.send_request("GET", "/_cluster/health").body["cluster_version"] >= "0.5", 60
+        ):
             raise RuntimeError("the cluster version is below 0.5 after 60 s")
         deletion = deployment.send_request("DELETE", f"{DOCUMENT_PATH}11")
         return [] if deletion.status == 200 else [f"the delete at version 11 got {deletion.status}: {deletion.body}"]

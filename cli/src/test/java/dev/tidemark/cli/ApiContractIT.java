@@ -190,12 +190,14 @@ class ApiContractIT {
         sendRequest(200, "DELETE /writes/_doc/" + id + "?version=7&version_type=external", "");
         assertError(409, "PUT /writes/_doc/" + id + "?version=7&version_type=external", "{}", "version_conflict");
         assertError(410, "PUT /writes/_doc/" + id, "{}", "document_deleted_exception");
-        assertError(410, "PUT /writes/_doc/" + id, "{}", "[allow_recreate: always]");
+        assertError(410, "PUT /writes/_doc/" + id, "{}", "external version [7]");
         assertError(410, "PUT /writes/_create/" + id, "{}", "[allow_recreate: true]");
         assertError(404, "POST /writes/_update/" + id, "{\"doc\": {}}", "document_missing_exception");
         JsonNode unknown = fetchJson(404, "DELETE /writes/_doc/unknown", "");
         assertThat(unknown.required("result").asString()).isEqualTo("not_found");
         assertThat(unknown.required("_seq_no").asLong()).isGreaterThan(seqNo);
+        assertError(410, "PUT /writes/_doc/unknown", "{}", "[allow_recreate: always]");
+        assertError(410, "PUT /writes/_create/unknown", "{}", "[allow_recreate: true]");
         String generatedId =
                 fetchJson(201, "POST /writes/_doc", "{}").required("_id").asString();
         sendRequest(200, "POST /writes/_refresh", "");

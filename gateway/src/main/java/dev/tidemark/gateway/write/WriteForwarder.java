@@ -43,6 +43,8 @@ final class WriteForwarder {
     /** A write that has used this much of its timeout would shorten that of the others in its request. */
     private static final Duration MAX_COALESCED_DELAY = Duration.ofMillis(250);
 
+    private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
+
     private final WriteSender sender;
     private final EventLoop loop;
     private final WriteClassifier classifier;
@@ -79,6 +81,7 @@ final class WriteForwarder {
         lowPriorityCounter = context.metrics().counter("tidemark.write.low.priority");
         this.defaultTimeout = defaultTimeout;
         intervalEndNanos = loop.getNanoTime();
+        loop.schedulePeriodically(CANCELLATION_INTERVAL, sender::cancelUnauthorizedRequests);
     }
 
     CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, WriteOptions options) {
@@ -207,12 +210,28 @@ final class WriteForwarder {
         group.writesByKey.forEach((key, writes) -> sendCoalescedWrites(key.priority(), writes));
     }
 
+    /** One client that disconnects must not stop the writes of the others. */
+    private static void authorizeAnyWrite(List<SingleWrite> writes) {
+        for (SingleWrite write : writes.subList(1, writes.size())) {
+            try {
+                write.options().authorization().run();
+                return;
+            } catch (ApiException _) {
+                // If every write is refused, the first one's error is thrown below.
+            }
+        }
+        writes.getFirst().options().authorization().run();
+    }
+
     private void sendCoalescedWrites(WritePriority priority, List<SingleWrite> writes) {
         WriteRequest request =
                 new WriteRequest(writes.stream().map(SingleWrite::operation).toList(), false, writes.size() > 1, null);
         List<Ticket> tickets =
                 writes.stream().flatMap(write -> write.tickets().stream()).toList();
-        transmitRequest(request.withPriority(priority), writes.getFirst().options(), tickets)
+        transmitRequest(
+                        request.withPriority(priority),
+                        writes.getFirst().options().withAuthorization(() -> authorizeAnyWrite(writes)),
+                        tickets)
                 .thenAccept(results -> {
                     for (int i = 0; i < results.size(); i++) {
                         SingleWrite write = writes.get(i);

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param priority null if the gateway chooses it
  * @param lowPriorityShare the request's {@link RestRequest#reserveLowPriorityShare}
  * @param startNanos when {@code timeout} began, on the clock of the gateway's loop
- * @param credentials the header {@code Authorization}. Writes with the same one can share an {@code authorization}.
- * @param authorization the request's {@link RestRequest#authorizeRequest}
+ * @param credentials the header {@code Authorization}. Writes with the same one can share a request.
+ * @param authorization throws a 4xx status once the request's key is revoked, or its client has abandoned it
  */
 record WriteOptions(
         Refresh refresh,
@@ -53,7 +53,15 @@ record WriteOptions(
                 request::reserveLowPriorityShare,
                 arrival.isDelayed() ? nowNanos - arrival.readDelay().toNanos() : nowNanos,
                 Objects.requireNonNullElse(request.findHeader("Authorization"), ""),
-                request::authorizeRequest);
+                () -> authorizeWrites(request));
+    }
+
+    /** A client may close its connection right after a request, without abandoning it. */
+    private static void authorizeWrites(RestRequest request) {
+        request.authorizeRequest();
+        if (request.isDisconnected() && request.getArrival().isDelayed()) {
+            throw ApiException.rejected("the connection is closed");
+        }
     }
 
     WriteOptions withDefaultPriority(WritePriority defaultPriority) {
@@ -66,6 +74,11 @@ record WriteOptions(
     WriteOptions withStartNanos(long newStartNanos) {
         return new WriteOptions(
                 refresh, timeout, priority, lowPriorityShare, newStartNanos, credentials, authorization);
+    }
+
+    WriteOptions withAuthorization(Runnable newAuthorization) {
+        return new WriteOptions(
+                refresh, timeout, priority, lowPriorityShare, startNanos, credentials, newAuthorization);
     }
 
     /** Returns the options of the next part of a bulk. Its {@code timeout} begins with the end of this one, if a pause has outlasted that. */

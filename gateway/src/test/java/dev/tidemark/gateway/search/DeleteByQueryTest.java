@@ -14,6 +14,7 @@ import java.net.NoRouteToHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -178,6 +179,24 @@ class DeleteByQueryTest {
             assertThat(connection.readResponse().getText()).contains("\"status\":429", "[timeout] of 400 ms");
         }
         assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 1);
+    }
+
+    @Test
+    void cancelsAWaitingBulkWhoseClientDisconnects() throws IOException {
+        CompletableFuture<Boolean> received = new CompletableFuture<>();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        server.deleteHook = () -> {
+            received.complete(true);
+            released.join();
+        };
+        try (RawConnection connection = server.openConnection()) {
+            connection.sendText(SearchServer.formatPost(Access.WRITE, "/items/_bulk", "{'delete': {'_id': '1'}}\n"));
+            await().atMost(Duration.ofSeconds(30)).until(received::isDone);
+            assertThat(server.receivedCancellation).isFalse();
+        }
+
+        await().atMost(Duration.ofSeconds(30)).until(() -> server.receivedCancellation);
+        released.complete(true);
     }
 
     @Test

@@ -70,6 +70,8 @@ final class SearchServer implements HomeClient, AutoCloseable {
     /** Home refuses the operations of a low-priority request after this many. */
     volatile int maxLowPriorityCount = Integer.MAX_VALUE;
 
+    volatile boolean receivedCancellation;
+
     volatile Catalog homeCatalog;
 
     private final SearchFixture fixture;
@@ -163,6 +165,9 @@ final class SearchServer implements HomeClient, AutoCloseable {
     }
 
     private WriteResponse applyDeletes(WriteRequest request) {
+        if (request.cancelledRequestId() != null) {
+            receivedCancellation = true;
+        }
         int refusedCount = request.operations().size() - maxLowPriorityCount;
         if (request.lowPriority() && refusedCount > 0) {
             List<WriteResult> results = new ArrayList<>(

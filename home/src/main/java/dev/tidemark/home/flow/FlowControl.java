@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FlowControl {
     /** In writes. It is about the ratio of the two on a shard's apply thread. */
-    public static final double ATTRIBUTE_UPDATE_COST = 0.25;
+    private static final double ATTRIBUTE_UPDATE_COST = 0.25;
 
     private static final Logger LOG = LoggerFactory.getLogger(FlowControl.class);
     private static final double NANOS_PER_SECOND = 1e9;
@@ -84,6 +84,11 @@ public final class FlowControl {
     /** Returns the cost, in writes, of a record that is as much work to index as {@code weightedBytes} of plain text. */
     public static double computeCost(int weightedBytes) {
         return Math.max(1, (double) weightedBytes / BYTES_PER_WRITE);
+    }
+
+    /** Returns the cost, in writes, of an attribute update. Its record repeats every field that has changed since the document's last put. */
+    public static double computeAttributeUpdateCost(int recordBytes) {
+        return Math.max(ATTRIBUTE_UPDATE_COST, (double) recordBytes / BYTES_PER_WRITE);
     }
 
     /** Keeps the previous term's write rate until all {@code regions} have reported, or for two report timeouts. */

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class PendingRequest {
     private final long byteCount;
     private volatile SourceChecks sourceChecks = SourceChecks.NONE_RECORDED;
     private boolean timedOut;
+    private boolean cancelled;
     private int takenCount;
     private int withdrawalCount;
     private int lastDeferredIndex = -1;
@@ -180,6 +182,18 @@ final class PendingRequest {
 
     void markTimedOut() {
         timedOut = true;
+    }
+
+    boolean hasId(UUID requestId) {
+        return delivery.requestId().equals(requestId);
+    }
+
+    boolean isCancelled() {
+        return cancelled;
+    }
+
+    void markCancelled() {
+        cancelled = true;
     }
 
     boolean isExpired(long nanoTime) {

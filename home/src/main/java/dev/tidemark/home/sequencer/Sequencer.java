@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -60,6 +61,10 @@ public final class Sequencer {
 
     private static final WriteResult EXPIRED_RESULT = WriteResult.ofFailure(
             ApiException.rejected("the write was not admitted within its [timeout]; retry with backoff")
+                    .toError());
+
+    private static final WriteResult CANCELLED_RESULT = WriteResult.ofFailure(
+            ApiException.rejected("the write was cancelled, because its connection is closed or its API key is revoked")
                     .toError());
 
     private static final WriteResult OVERSIZED_RESULT = WriteResult.ofFailure(
@@ -162,6 +167,11 @@ public final class Sequencer {
             fillSlices();
         }
         return request.getResponse();
+    }
+
+    /** Gives 429 to the operations of that request which have not been sequenced. Its client may be repeating them elsewhere. */
+    void cancelRequest(UUID requestId) {
+        unanswered.stream().filter(request -> request.hasId(requestId)).forEach(PendingRequest::markCancelled);
     }
 
     /** Runs only on arrival: a hold does not apply to the requests that are in flight when it begins. */
@@ -319,6 +329,10 @@ public final class Sequencer {
             completeItem(item, earlierRefusal);
             return;
         }
+        if (item.request().isCancelled()) {
+            completeItem(item, CANCELLED_RESULT);
+            return;
+        }
         // Nothing else is sequenced between this check and the record, even if the process pauses there.
         if (item.request().isExpired(term.loop().getNanoTime())) {
             completeItem(item, EXPIRED_RESULT);
@@ -371,7 +385,7 @@ public final class Sequencer {
                 }
                 double cost = change.attributes() == null
                         ? FlowControl.computeCost(change.cost().weightedBytes())
-                        : FlowControl.ATTRIBUTE_UPDATE_COST;
+                        : FlowControl.computeAttributeUpdateCost(recordBytes);
                 item.request().getFlow().recordCost(cost);
                 flowControl.chargeCost(cost, share.getPriority());
                 queues.chargeShare(share, cost);

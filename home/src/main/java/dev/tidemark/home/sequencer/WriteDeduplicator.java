@@ -41,6 +41,9 @@ public final class WriteDeduplicator {
     }
 
     public CompletableFuture<WriteResponse> executeRequest(WriteRequest request) {
+        if (request.cancelledRequestId() != null) {
+            sequencer.cancelRequest(request.cancelledRequestId());
+        }
         WriteDelivery delivery = request.delivery();
         if (delivery == null || delivery.attempt().epochId() != term.epochId()) {
             // Senders learn only committed epochs, so the history of every later leader has their attempts' epochs.

@@ -88,6 +88,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** The last tick that was committed when the newest committed entry was appended, so that a follower knows of it. */
     long followerTickSeqNo;
 
+    /** The flow-control cost of all committed entries. */
+    long committedCost;
+
     long unusedSeqNo;
     int sourceReadCount;
 
@@ -349,6 +352,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                 Objects.requireNonNullElse(batch.tick(), applied.tick()),
                 batch.findCatalog().orElse(applied.catalog()));
         receipts.addEntry(entry);
+        committedCost += entry.cost();
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         committedBatches.add(batch);
         committedUpdates.add(new StoreUpdate(

@@ -1,10 +1,12 @@
 package dev.tidemark.protocol.home;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.transport.Request;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lowPriority whether the priority is {@link WritePriority#LOW}. A leader of release 0.3.0 ignores it.
  * @param precedingPosition the last write of the earlier parts of the same client request. A leader whose history lacks it answers 412, so the
  *     last position of all parts implies the others. A leader of release 0.3.0 ignores it.
+ * @param cancelledRequestId an earlier request, whose operations get 429 unless they have been sequenced. A leader of release 0.4.0 ignores it.
  */
 public record WriteRequest(
         List<WriteOperation> operations,
@@ -26,7 +29,8 @@ public record WriteRequest(
         @Nullable WriteDelivery delivery,
         @Nullable IndexCondition indexCondition,
         boolean lowPriority,
-        History.@Nullable Position precedingPosition)
+        History.@Nullable Position precedingPosition,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UUID cancelledRequestId)
         implements Request<WriteResponse>, HomeClient.Resendable {
     public WriteRequest(List<WriteOperation> operations) {
         this(operations, false);
@@ -41,17 +45,35 @@ public record WriteRequest(
             boolean tickRequested,
             boolean coalesced,
             @Nullable WriteDelivery delivery) {
-        this(operations, tickRequested, coalesced, delivery, null, false, null);
+        this(operations, tickRequested, coalesced, delivery, null, false, null, null);
+    }
+
+    static WriteRequest createCancellation(UUID requestId) {
+        return new WriteRequest(List.of(), false, false, null, null, false, null, requestId);
     }
 
     public WriteRequest withIndexCondition(IndexCondition newCondition) {
         return new WriteRequest(
-                operations, tickRequested, coalesced, delivery, newCondition, lowPriority, precedingPosition);
+                operations,
+                tickRequested,
+                coalesced,
+                delivery,
+                newCondition,
+                lowPriority,
+                precedingPosition,
+                cancelledRequestId);
     }
 
     public WriteRequest withDelivery(WriteDelivery newDelivery) {
         return new WriteRequest(
-                operations, tickRequested, coalesced, newDelivery, indexCondition, lowPriority, precedingPosition);
+                operations,
+                tickRequested,
+                coalesced,
+                newDelivery,
+                indexCondition,
+                lowPriority,
+                precedingPosition,
+                cancelledRequestId);
     }
 
     public WriteRequest withPriority(WritePriority priority) {
@@ -62,7 +84,8 @@ public record WriteRequest(
                 delivery,
                 indexCondition,
                 priority == WritePriority.LOW,
-                precedingPosition);
+                precedingPosition,
+                cancelledRequestId);
     }
 
     public WriteRequest withPrecedingPosition(History.Position position) {
@@ -73,7 +96,8 @@ public record WriteRequest(
                 delivery,
                 indexCondition,
                 lowPriority,
-                position.seqNo() == 0 ? null : position);
+                position.seqNo() == 0 ? null : position,
+                cancelledRequestId);
     }
 
     @JsonIgnore

@@ -12,8 +12,10 @@ import java.net.NoRouteToHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ public final class WriteSender {
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
 
     private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration CANCELLATION_TIMEOUT = Duration.ofMillis(500);
     private static final Duration RESEND_DELAY = Duration.ofMillis(25);
 
     /** A deadline loses 1% of the sample's age, and no refresh succeeds on a route that is slower than its timeout. */
@@ -37,6 +40,7 @@ public final class WriteSender {
     private final EventLoop loop;
     private final long senderId;
     private final AtomicLong requestCount = new AtomicLong();
+    private final Set<Call> pendingCalls = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ClockSample latestSample;
 
     public WriteSender(RoleContext context, HomeClient home) {
@@ -56,7 +60,7 @@ public final class WriteSender {
 
     /**
      * As {@link #sendRequest(WriteRequest, Duration)}, with a {@code timeout} that began at {@code startNanos}. It reports to {@code tickets}
-     * whether the request had to wait. No transmission follows once {@code authorization} throws status 401 or 403.
+     * whether the request had to wait. No transmission follows once {@code authorization} throws an {@link ApiException} of a 4xx status.
      */
     public CompletableFuture<List<WriteResult>> sendRequest(
             WriteRequest request,
@@ -65,8 +69,22 @@ public final class WriteSender {
             List<WriteClassifier.Ticket> tickets,
             Runnable authorization) {
         Call call = new Call(request, timeout, startNanos, tickets, authorization);
+        pendingCalls.add(call);
+        var _ = call.results.whenComplete((_, _) -> pendingCalls.remove(call));
         call.startAttempt();
         return call.results;
+    }
+
+    /** Asks home to refuse the waiting operations of each request whose {@code authorization} throws. Call it periodically, because a message can be lost. */
+    public void cancelUnauthorizedRequests() {
+        for (Call call : pendingCalls) {
+            try {
+                call.authorization.run();
+            } catch (ApiException _) {
+                var _ = home.callLeader(
+                        Lane.REQUEST, WriteRequest.createCancellation(call.requestId), false, CANCELLATION_TIMEOUT);
+            }
+        }
     }
 
     /** Returns whether {@code error} refuses a write for lack of capacity. A write hold has the same status. */
@@ -98,6 +116,7 @@ public final class WriteSender {
         private final long deadlineNanos;
         private final List<WriteClassifier.Ticket> tickets;
         private final Runnable authorization;
+        private boolean unauthorized;
 
         Call(
                 WriteRequest request,
@@ -135,7 +154,7 @@ public final class WriteSender {
 
         private void callLeader(WriteRequest transmission) {
             Duration remaining = Duration.ofNanos(deadlineNanos - loop.getNanoTime());
-            var _ = home.callLeader(Lane.REQUEST, transmission, false, remaining, authorization)
+            var _ = home.callLeader(Lane.REQUEST, transmission, false, remaining, this::authorizeTransmission)
                     .whenComplete((response, failure) -> {
                         if (failure != null) {
                             handleFailure(transmission.delivery(), Futures.unwrapFailure(failure));
@@ -152,6 +171,12 @@ public final class WriteSender {
                                     .toList());
                         }
                     });
+        }
+
+        private void authorizeTransmission() {
+            unauthorized = true;
+            authorization.run();
+            unauthorized = false;
         }
 
         private void recordAdmission(Admission admission) {
@@ -172,7 +197,7 @@ public final class WriteSender {
             } else if (error.getCause() instanceof NoRouteToHostException
                     || (error.getStatus() != 503 && unconfirmedAttempts.isEmpty())) {
                 failRequest(error);
-            } else if (error.getStatus() == 401 || error.getStatus() == 403) {
+            } else if (unauthorized) {
                 failRequest(ApiException.unavailable(
                         "home did not confirm the write, which is not sent again: " + error.getReason()));
             } else if (deadlineNanos - loop.getNanoTime() <= RESEND_DELAY.toNanos()) {
