@@ -14,4 +14,10 @@ The model found a second defect. A write hold raises `knownLossSeqNo` to the clo
 **Tests.** `models/restore_fence.pml`, whose flags `RANK_ALWAYS` and `HOLD_RAISES` are the old rule; `LogMembershipTest.fencesAnOriginalNodeWithoutACatalogAndKeepsTheFenceAfterACrash` and
 `fencesARestoredNodeOnlyForARestoreAfterItsOwn`; `operator_restore_in_another_region --crash` on real processes, which failed once without the fix and passed once with it.
 
-**Limits.** Two restores are ordered by two machines' clocks. Old log nodes that are emptied and bootstrapped again are fenced too, although their group is the newer one.
+**A late clock.** A tester restored one backup in two regions during a cut, the second time with clocks 10 minutes behind. The abandoned home then fenced the newer one (`operator_late_clock_fences_newer_home`).
+The first leader of a restore now continues above every restore that its node has seen, on its disk or by gossip (`CLOCK_RANK` in the model; `HomeRoleTest.restoresABackupOnAMajorityAndCopiesItToAnEmptyNode`).
+
+**Still open.** In that script, no node of the second restore has heard of the first. The two groups then have the same states as if the clocks were right and the order reversed, so no rule can tell which is newer without a number from the operator.
+One home remains, and the fenced one keeps its writes for an export.
+
+**Limits.** Old log nodes that are emptied and bootstrapped again are fenced too, although their group is the newer one.

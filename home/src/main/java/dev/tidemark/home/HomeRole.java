@@ -178,6 +178,10 @@ public final class HomeRole implements AutoCloseable {
         public void onTermStarted(long term, AppliedState applied) {
             LOG.info("leading term {} after seqNo {}", term, applied.seqNo());
             boolean mayFollowRollback = stateMachine.mayFollowRollback(term);
+            // With a late clock, a restore would otherwise rank below an earlier one, whose regions would fence it.
+            long minClockSeqNo = applied.catalog().history().endsWithRestore(applied.seqNo())
+                    ? context.membership().getHighestResumeSeqNo() + 1
+                    : 0;
             leaderService.startTerm(
                     new LeaderTerm(
                             log.join(),
@@ -194,7 +198,7 @@ public final class HomeRole implements AutoCloseable {
                             stateMachine.getReceipts(),
                             context.metrics(),
                             deferredCheckWorkers,
-                            () -> LostHistoryGuard.computeUnusedSeqNo(Instant.now()),
+                            () -> Math.max(minClockSeqNo, LostHistoryGuard.computeUnusedSeqNo(Instant.now())),
                             stateMachine.mayHaveLostHistory(term),
                             context.membership().getVersions()),
                     applied);

@@ -12,6 +12,7 @@ import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
@@ -340,11 +341,20 @@ class HomeRoleTest {
         for (String node : LOG_NODES.subList(0, 2)) {
             restore.writeDirectory(topology.getNode(node), directory.resolve(node));
         }
-        LOG_NODES.forEach(this::startLogNode);
+        // An earlier restore had a clock that was a day ahead.
+        long earlierResumeSeqNo =
+                LostHistoryGuard.computeUnusedSeqNo(Instant.now().plus(Duration.ofDays(1)));
+        History earlierRestore = History.EMPTY.withResumeSeqNo(earlierResumeSeqNo);
+        for (String node : LOG_NODES) {
+            RoleContext context = createContext(node, Role.LOG);
+            context.membership().offerSnapshot(new Membership.Snapshot(0, earlierRestore, topology));
+            startLogNode(context);
+        }
         roundCount--;
 
         assertEveryStoreCurrent();
         CommitPosition restored = callLeader(new CommitProbe(), true);
+        assertThat(restored.history().resumeSeqNo()).isGreaterThan(earlierResumeSeqNo);
         assertThat(restored.seqNo()).isGreaterThan(lost.seqNo());
         assertThat(restored.history().resumeSeqNo()).isStrictlyBetween(lost.seqNo(), restored.seqNo());
         Path databaseDirectory =
@@ -472,7 +482,12 @@ class HomeRoleTest {
     }
 
     private void startLogNode(String node) {
-        HomeRole role = HomeRole.start(createContext(node, Role.LOG), directory.resolve(node));
+        startLogNode(createContext(node, Role.LOG));
+    }
+
+    private void startLogNode(RoleContext context) {
+        String node = context.node().name();
+        HomeRole role = HomeRole.start(context, directory.resolve(node));
         resourcesByNode.get(node).push(role);
     }
 

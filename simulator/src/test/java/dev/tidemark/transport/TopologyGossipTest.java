@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -17,6 +18,7 @@ import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,16 @@ import org.junit.jupiter.api.Test;
 class TopologyGossipTest {
     private static final Topology CONFIGURED = createTopology("a", "b");
     private static final Topology CURRENT = createTopology("a", "c");
+
+    private static final History ORIGINAL_HISTORY = History.EMPTY.appendEpoch(1, 1);
+    private static final History RESTORED_HISTORY =
+            ORIGINAL_HISTORY.appendEpoch(2, 5).appendEpoch(3, 7).withResumeSeqNo(100);
+    private static final NodeSpec OLD_LOG_NODE = createNodeSpec("a", "east", Role.LOG);
+    private static final NodeSpec RELAY = createNodeSpec("b", "eu", Role.RELAY);
+    private static final NodeSpec NEW_LOG_NODE = createNodeSpec("c", "west", Role.LOG);
+    private static final Topology OLD_HOME = new Topology("east", List.of(OLD_LOG_NODE, RELAY));
+    private static final Topology NEW_HOME = new Topology("west", List.of(OLD_LOG_NODE, RELAY, NEW_LOG_NODE))
+            .withLogMembership(new LogMembership(List.of("a"), null));
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedNetwork network = new SimulatedNetwork(simulation, createTopology("a", "b", "c"));
@@ -124,6 +136,66 @@ class TopologyGossipTest {
     }
 
     @Test
+    void tellsAReplacedHomeOfTheRestoreThroughARegionThatIsNotReseeded() {
+        network.setPartition(
+                (source, destination) -> Set.of("a", "c").equals(Set.copyOf(List.of(source, destination))));
+        Membership oldHome = startNode("a", OLD_HOME, disk);
+        oldHome.observeHomeCatalog(createCatalog(9, ORIGINAL_HISTORY, OLD_HOME));
+        startNode("b", OLD_HOME, new SimulatedDisk()).observeCatalog(createCatalog(9, ORIGINAL_HISTORY, OLD_HOME));
+        Membership newHome = startNode("c", NEW_HOME, new SimulatedDisk());
+        newHome.observeHomeCatalog(createCatalog(101, RESTORED_HISTORY, NEW_HOME));
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(oldHome.findReplacingTopology("a")).contains(NEW_HOME);
+        assertThat(newHome.findReplacingTopology("c")).isEmpty();
+    }
+
+    @Test
+    void tellsAReplacedLogNodeThatTheRestoredTopologyLacks() {
+        Topology restored = new Topology("west", List.of(RELAY, NEW_LOG_NODE));
+        Membership oldHome = startNode("a", OLD_HOME, disk);
+        oldHome.observeHomeCatalog(createCatalog(200, ORIGINAL_HISTORY, OLD_HOME));
+        startNode("b", restored, new SimulatedDisk()).observeCatalog(createCatalog(101, RESTORED_HISTORY, restored));
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(oldHome.findReplacingTopology("a")).contains(restored);
+    }
+
+    @Test
+    void spreadsOnlyTheLogNodesOfTheRestoreAlthoughTheReplacedHistoryHasLaterPositions() {
+        Membership outdated = startNode("b", OLD_HOME, disk);
+        outdated.observeCatalog(createCatalog(200, ORIGINAL_HISTORY, OLD_HOME));
+        Membership reseeded = startNode("c", NEW_HOME, new SimulatedDisk());
+        reseeded.observeCatalog(createCatalog(101, RESTORED_HISTORY, NEW_HOME));
+        reseeded.offerSnapshot(new Membership.Snapshot(200, ORIGINAL_HISTORY, OLD_HOME));
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(outdated.getTopology().listLogNodes()).contains("c");
+        assertThat(reseeded.getTopology()).isEqualTo(NEW_HOME);
+    }
+
+    @Test
+    void findsNoReplacementOfANewBootstrapALaterReseedOrAnUndoneRestore() {
+        Membership.Snapshot restored = new Membership.Snapshot(101, RESTORED_HISTORY, NEW_HOME);
+        Map.of(
+                        History.EMPTY.appendEpoch(9, 1),
+                        restored,
+                        ORIGINAL_HISTORY.withReseedSeqNo(150),
+                        restored,
+                        ORIGINAL_HISTORY,
+                        new Membership.Snapshot(101, RESTORED_HISTORY, OLD_HOME))
+                .forEach((homeHistory, offered) -> {
+                    Membership home = new Membership(OLD_HOME, "a");
+                    home.observeHomeCatalog(createCatalog(200, homeHistory, OLD_HOME));
+                    home.offerSnapshot(offered);
+
+                    assertThat(home.findReplacingTopology("a"))
+                            .as("%s", homeHistory)
+                            .isEmpty();
+                });
+    }
+
+    @Test
     void keepsTheRequiredClusterVersionThroughARestart() {
         startNode("a", CONFIGURED, disk).getVersions().raiseRequiredVersion(ClusterVersion.V0_4);
         simulation.runFor(Duration.ofMillis(10));
@@ -181,6 +253,14 @@ class TopologyGossipTest {
     private static Catalog createCatalog(long seqNo, long epochId, Topology topology) {
         return Catalog.create(
                 seqNo, new History(List.of(new History.Epoch(epochId, 1))), topology, List.of(), Settings.DEFAULTS);
+    }
+
+    private static Catalog createCatalog(long seqNo, History history, Topology topology) {
+        return Catalog.create(seqNo, history, topology, List.of(), Settings.DEFAULTS);
+    }
+
+    private static NodeSpec createNodeSpec(String name, String region, Role role) {
+        return new NodeSpec(name, region, List.of(role), "localhost", 0, 0, 0, Map.of());
     }
 
     private static Topology createTopology(String... nodes) {

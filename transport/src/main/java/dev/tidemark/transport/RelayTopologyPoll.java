@@ -62,7 +62,7 @@ public final class RelayTopologyPoll {
         if (responsesByRelay.containsKey(relay) || !pendingRelays.add(relay)) {
             return;
         }
-        var _ = TopologyGossip.requestTopology(context, topology.getNode(relay), 0)
+        var _ = TopologyGossip.requestTopology(context, topology.getNode(relay), 0, 0)
                 .whenCompleteAsync(
                         (response, _) -> {
                             pendingRelays.remove(relay);

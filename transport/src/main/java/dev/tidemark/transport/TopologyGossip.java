@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores a node's newest topology, and exchanges it with other nodes. A running node learns changes from the log; this
- * serves one whose sources of the log have all been replaced while it was down. Confined to a loop that may block.
+ * serves one whose sources of the log have all been replaced while it was down, and tells a home that a restore has replaced it. Confined to a loop that may block.
  */
 public final class TopologyGossip {
     private static final Logger LOG = LoggerFactory.getLogger(TopologyGossip.class);
@@ -36,17 +36,18 @@ public final class TopologyGossip {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     /** {@code featureVersion} is the sender's build number. A leader of release 0.3.0 takes a node that sends none for 0.2.0. */
-    record TopologyRequest(long knownSeqNo, int featureVersion) implements Request<TopologyResponse> {
+    record TopologyRequest(long knownSeqNo, int featureVersion, long resumeSeqNo) implements Request<TopologyResponse> {
         @Override
         public Class<TopologyResponse> getResponseType() {
             return TopologyResponse.class;
         }
     }
 
-    /** {@code snapshot} is present if it is newer than the requester's. */
-    record TopologyResponse(long knownSeqNo, @Nullable Snapshot snapshot, int featureVersion) {}
+    /** {@code snapshot} is present if it has a later position or a later restore than the requester's. */
+    record TopologyResponse(long knownSeqNo, @Nullable Snapshot snapshot, int featureVersion, long resumeSeqNo) {}
 
-    record TopologyUpdate(Snapshot snapshot) implements Message {}
+    /** {@code forwarded} is set if {@code snapshot} is not the sender's own. */
+    record TopologyUpdate(Snapshot snapshot, boolean forwarded) implements Message {}
 
     private final RoleContext context;
     private final Membership membership;
@@ -106,14 +107,17 @@ public final class TopologyGossip {
         context.endpoint().onRequest(TopologyRequest.class, context.loop(), (sender, request) -> {
             context.membership().getVersions().observeBuildNumber(sender.node(), request.featureVersion());
             Snapshot own = context.membership().getSnapshot();
-            return CompletableFuture.completedFuture(
-                    new TopologyResponse(own.seqNo(), own.seqNo() > request.knownSeqNo() ? own : null, BUILD_NUMBER));
+            return CompletableFuture.completedFuture(new TopologyResponse(
+                    own.seqNo(),
+                    isAhead(own, request.knownSeqNo(), request.resumeSeqNo()) ? own : null,
+                    BUILD_NUMBER,
+                    own.history().resumeSeqNo()));
         });
         context.endpoint()
                 .onMessage(
                         TopologyUpdate.class,
                         context.loop(),
-                        (_, update) -> context.membership().offerSnapshot(update.snapshot()));
+                        (_, update) -> gossip.receiveSnapshot(update.snapshot(), update.forwarded()));
         context.loop().execute(() -> gossip.listPeers().forEach(gossip::exchangeTopology));
         context.loop().schedulePeriodically(INTERVAL, gossip::runRound);
         gossip.membership
@@ -133,9 +137,10 @@ public final class TopologyGossip {
         versionStore.storeVersion();
         storeSnapshot();
         List<NodeSpec> peers = listPeers();
-        // A leader must soon know the build of every node.
+        // A leader must soon know the build of every node, and a home that was cut off must soon learn of a restore.
         peers.stream()
-                .filter(peer -> peer.hasRole(Role.LOG) && !reachedPeers.contains(peer.name()))
+                .filter(peer -> (peer.hasRole(Role.LOG) || context.node().hasRole(Role.LOG))
+                        && !reachedPeers.contains(peer.name()))
                 .forEach(this::exchangeTopology);
         if (!peers.isEmpty()) {
             exchangeTopology(peers.get(Math.floorMod(peerIndex++, peers.size())));
@@ -180,9 +185,14 @@ public final class TopologyGossip {
                 .toList();
     }
 
-    static CompletableFuture<TopologyResponse> requestTopology(RoleContext context, NodeSpec peer, long knownSeqNo) {
+    static CompletableFuture<TopologyResponse> requestTopology(
+            RoleContext context, NodeSpec peer, long knownSeqNo, long resumeSeqNo) {
         return context.endpoint()
-                .call(getAddress(peer), Lane.CONTROL, new TopologyRequest(knownSeqNo, BUILD_NUMBER), TIMEOUT);
+                .call(
+                        getAddress(peer),
+                        Lane.CONTROL,
+                        new TopologyRequest(knownSeqNo, BUILD_NUMBER, resumeSeqNo),
+                        TIMEOUT);
     }
 
     private static Address getAddress(NodeSpec peer) {
@@ -191,18 +201,41 @@ public final class TopologyGossip {
 
     private void exchangeTopology(NodeSpec peer) {
         Snapshot own = membership.getSnapshot();
-        var _ = requestTopology(context, peer, own.seqNo()).whenComplete((response, failure) -> {
-            if (failure != null) {
-                reachedPeers.remove(peer.name());
-                return;
-            }
-            reachedPeers.add(peer.name());
-            membership.getVersions().observeBuildNumber(peer.name(), response.featureVersion());
-            if (response.snapshot() != null) {
-                membership.offerSnapshot(response.snapshot());
-            } else if (response.knownSeqNo() < own.seqNo()) {
-                context.endpoint().send(getAddress(peer), Lane.CONTROL, new TopologyUpdate(own));
-            }
-        });
+        var _ = requestTopology(context, peer, own.seqNo(), own.history().resumeSeqNo())
+                .whenComplete((response, failure) -> {
+                    if (failure != null) {
+                        reachedPeers.remove(peer.name());
+                        return;
+                    }
+                    reachedPeers.add(peer.name());
+                    membership.getVersions().observeBuildNumber(peer.name(), response.featureVersion());
+                    if (response.snapshot() != null) {
+                        receiveSnapshot(response.snapshot(), false);
+                    }
+                    if (isAhead(own, response.knownSeqNo(), response.resumeSeqNo())) {
+                        context.endpoint().send(getAddress(peer), Lane.CONTROL, new TopologyUpdate(own, false));
+                    }
+                });
+    }
+
+    private static boolean isAhead(Snapshot own, long peerSeqNo, long peerResumeSeqNo) {
+        return own.seqNo() > peerSeqNo || own.history().resumeSeqNo() > peerResumeSeqNo;
+    }
+
+    /**
+     * A node that still has a replaced history may be the only route to its log nodes, so it forwards the restored one. No node repeats
+     * a forwarded snapshot, which would keep an abandoned restore in circulation. Thread-safe.
+     */
+    private void receiveSnapshot(Snapshot received, boolean forwarded) {
+        Snapshot own = membership.getSnapshot();
+        if (!forwarded && received.replacesHistoryOf(own)) {
+            List<String> restoredLogNodes = received.topology().listLogNodes();
+            own.topology().listLogNodes().stream()
+                    .filter(node -> !restoredLogNodes.contains(node))
+                    .map(node -> getAddress(own.topology().getNode(node)))
+                    .forEach(address ->
+                            context.endpoint().send(address, Lane.CONTROL, new TopologyUpdate(received, true)));
+        }
+        membership.offerSnapshot(received);
     }
 }

@@ -141,6 +141,13 @@ public record History(
         return new History(Stream.concat(epochs.stream(), Stream.of(epoch)).toList(), reseedSeqNo, resumeSeqNo);
     }
 
+    /** Returns whether both histories descend from the same bootstrap. */
+    public boolean sharesFirstEpochWith(History other) {
+        return !epochs.isEmpty()
+                && !other.epochs.isEmpty()
+                && epochs.getFirst().id() == other.epochs.getFirst().id();
+    }
+
     public long getLastEpochId() {
         return epochs.getLast().id();
     }

@@ -1,6 +1,9 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.config.Topology;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -11,13 +14,33 @@ public final class Membership {
         public boolean conflictsWith(Snapshot other) {
             return history.conflictsWith(seqNo, other.history, other.seqNo);
         }
+
+        /**
+         * Returns whether this history continues a later restore of the same cluster than {@code other} does, and no re-seed of {@code
+         * other} has superseded it. Positions cannot tell that, because the replaced home may skip to the wall clock.
+         */
+        public boolean replacesHistoryOf(Snapshot other) {
+            return history.resumeSeqNo() > other.history.resumeSeqNo()
+                    && seqNo >= other.history.reseedSeqNo()
+                    && history.sharesFirstEpochWith(other.history);
+        }
     }
+
+    private static final Comparator<Snapshot> RESTORE_ORDER = Comparator.<Snapshot>comparingLong(
+                    snapshot -> snapshot.history().resumeSeqNo())
+            .thenComparingLong(Snapshot::seqNo);
 
     private final MemberVersions versions = new MemberVersions();
     private final Predicate<Topology> acceptable;
     private volatile Snapshot snapshot;
     /** That of {@code snapshot}, with the log nodes of a restored home if one is known. */
     private volatile Topology topology;
+
+    /** The last in {@link #RESTORE_ORDER} of all snapshots that this process has seen, even those that lack this node. */
+    private Snapshot latestRestoreSnapshot;
+
+    /** That of the local log role's last catalog. */
+    private Snapshot homeSnapshot;
 
     private volatile long storedSeqNo;
     private volatile long resumeSeqNo = Long.MAX_VALUE;
@@ -49,6 +72,8 @@ public final class Membership {
         this.acceptable = acceptable;
         snapshot = new Snapshot(0, History.EMPTY, configuredTopology);
         topology = configuredTopology;
+        latestRestoreSnapshot = snapshot;
+        homeSnapshot = snapshot;
     }
 
     public Topology getTopology() {
@@ -91,7 +116,24 @@ public final class Membership {
         awaitsLeaderAfterRestore = catalog.history().endsWithRestore(catalog.seqNo() + 1);
         resumeSeqNo =
                 hasHomeCatalog && !awaitsLeaderAfterRestore ? catalog.history().resumeSeqNo() : Long.MAX_VALUE;
+        homeSnapshot = createSnapshot(catalog);
         acceptCatalog(catalog, true);
+    }
+
+    /** Returns the highest {@link History#resumeSeqNo} that this node has seen in any history. */
+    public synchronized long getHighestResumeSeqNo() {
+        return latestRestoreSnapshot.history().resumeSeqNo();
+    }
+
+    /**
+     * Returns the topology of a restored home that has replaced the history of the log role of this node, which is {@code localNode}.
+     * A restore onto this node replaces none: its result no longer runs if this node has another history.
+     */
+    public synchronized Optional<Topology> findReplacingTopology(String localNode) {
+        return Optional.of(latestRestoreSnapshot)
+                .filter(restored -> !awaitsLeaderAfterRestore && restored.replacesHistoryOf(homeSnapshot))
+                .map(Snapshot::topology)
+                .filter(restored -> !restored.listLogNodes().contains(localNode));
     }
 
     /** Returns {@link History#resumeSeqNo} of the local log role, or the maximum while that is empty or awaits its first leader. */
@@ -106,7 +148,8 @@ public final class Membership {
 
     private void acceptCatalog(Catalog catalog, boolean replacesOtherHistory) {
         versions.raiseRequiredVersion(catalog.clusterVersion());
-        Snapshot observed = new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());
+        Snapshot observed = createSnapshot(catalog);
+        recordRestore(observed);
         if (observed.seqNo() > observedSeqNo || snapshot.conflictsWith(observed)) {
             observedSeqNo = observed.seqNo();
             catalogListener.accept(catalog);
@@ -125,17 +168,28 @@ public final class Membership {
 
     /**
      * Takes a snapshot from the disk or from another node, if it is a newer one of the same history. Of another history it
-     * takes only the log nodes, because a region must reach the leader of a restored home to report the mismatch.
+     * takes only the log nodes, because a region must reach the leader of a restored home to report the mismatch. It takes nothing of
+     * a replaced history.
      */
     public synchronized void offerSnapshot(Snapshot offered) {
-        if (awaitsLeaderAfterRestore || offered.seqNo() <= snapshot.seqNo() || !acceptable.test(offered.topology())) {
+        recordRestore(offered);
+        if (awaitsLeaderAfterRestore || snapshot.replacesHistoryOf(offered) || !acceptable.test(offered.topology())) {
             return;
         }
-        if (!snapshot.conflictsWith(offered)) {
+        boolean isLater = offered.seqNo() > snapshot.seqNo();
+        if (isLater && !snapshot.conflictsWith(offered)) {
             replaceSnapshot(offered);
-        } else if (!hasHomeCatalog) {
+        } else if (!hasHomeCatalog && (isLater || offered.replacesHistoryOf(snapshot))) {
             topology = topology.addLogNodes(offered.topology());
         }
+    }
+
+    private void recordRestore(Snapshot observed) {
+        latestRestoreSnapshot = BinaryOperator.maxBy(RESTORE_ORDER).apply(latestRestoreSnapshot, observed);
+    }
+
+    private static Snapshot createSnapshot(Catalog catalog) {
+        return new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());
     }
 
     private void replaceSnapshot(Snapshot replacement) {

@@ -126,6 +126,10 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                         log.statusLoop,
                         (_, fence) -> fence.maybeFenceNode(
                                 context, log.supervisor.findMember().orElse(null), storage));
+        log.statusLoop.schedulePeriodically(
+                MONITOR_INTERVAL,
+                () -> SpareFence.maybeFenceReplacedNode(
+                        context, log.supervisor.findMember().orElse(null), storage));
         log.registerGauges(context.metrics());
         log.supervisorLoop.execute(log.supervisor::startSupervision);
         // The supervisor's loop uses the disk, so it can hang with it.

@@ -17,13 +17,15 @@ import dev.tidemark.transport.RoleContext;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stops spare log nodes that can elect a second leader: those of a group that a restore has replaced, and those with disks on which
- * they were still the whole group. {@code models/restore_fence.pml} checks which of two groups is fenced.
+ * Stops log nodes that can elect a second leader: those of a group that a restore has replaced, and spares with disks on which they
+ * were still the whole group. The leader sends this message to its spares; the topology gossip reaches the other replaced nodes, and
+ * takes any route. {@code models/restore_fence.pml} checks which of two groups is fenced.
  *
  * @param resumeSeqNo that of the leader's catalog, which orders two restored groups
  */
@@ -41,25 +43,42 @@ public record SpareFence(MemberIdentity leader, long term, long resumeSeqNo) imp
         });
     }
 
-    /** {@code member} is null while no server runs. The stored fence then applies to the next one. */
+    /** Fences this node if it has learned that a restore has replaced its history. */
+    static void maybeFenceReplacedNode(RoleContext context, @Nullable RatisMember member, LogStorage storage) {
+        context.membership()
+                .findReplacingTopology(context.node().name())
+                .ifPresent(topology -> applyFence(
+                        context,
+                        member,
+                        storage,
+                        _ -> Optional.of("a restore has replaced its group with that of " + topology.listLogNodes())));
+    }
+
     void maybeFenceNode(RoleContext context, @Nullable RatisMember member, LogStorage storage) {
+        applyFence(context, member, storage, group -> findReason(context, group, member));
+    }
+
+    /** {@code member} is null while no server runs. The stored fence then applies to the next one. */
+    private static void applyFence(
+            RoleContext context,
+            @Nullable RatisMember member,
+            LogStorage storage,
+            Function<Group, Optional<String>> reasonFinder) {
         try {
             Optional<MemberIdentity> identity =
                     member != null ? Optional.of(member.getIdentity()) : storage.readIdentity(LogPosition.NONE);
-            identity.map(MemberIdentity::group)
-                    .flatMap(group -> findReason(context, group, member))
-                    .ifPresent(reason -> {
-                        if (member != null) {
-                            member.excludeFromGroup(reason);
-                        }
-                        if (storage.readFence().isEmpty()) {
-                            storage.writeFence(reason);
-                            LOG.error(
-                                    "log node [{}] is fenced: {}. To save its writes, stop it and run 'tidemark export --data-dir'",
-                                    context.node().name(),
-                                    reason);
-                        }
-                    });
+            identity.map(MemberIdentity::group).flatMap(reasonFinder).ifPresent(reason -> {
+                if (member != null) {
+                    member.excludeFromGroup(reason);
+                }
+                if (storage.readFence().isEmpty()) {
+                    storage.writeFence(reason);
+                    LOG.error(
+                            "log node [{}] is fenced: {}. To save its writes, stop it and run 'tidemark export --data-dir'",
+                            context.node().name(),
+                            reason);
+                }
+            });
         } catch (UncheckedIOException e) {
             LOG.warn("cannot read the identity or store the fence: {}", e.getMessage());
         }

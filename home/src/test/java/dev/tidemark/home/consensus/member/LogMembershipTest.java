@@ -205,6 +205,26 @@ class LogMembershipTest {
         }
     }
 
+    @Test
+    void fencesANodeThatLearnsOfARestoreWithoutTheLeadersMessage(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            cluster.startAll();
+            Membership membership = cluster.awaitLeader().context().membership();
+            History original = History.EMPTY.appendEpoch(1, 1);
+            membership.observeHomeCatalog(
+                    Catalog.create(200, original, cluster.getTopology(), List.of(), Settings.DEFAULTS));
+            cluster.addNodeSpec("log1");
+            cluster.removeNodeSpec("log0");
+
+            membership.offerSnapshot(new Membership.Snapshot(
+                    101, original.appendEpoch(2, 5).withResumeSeqNo(100), cluster.getTopology()));
+
+            await().until(() ->
+                    new LogStorage(cluster.getLogDirectory("log0")).readFence().isPresent());
+            assertThat(cluster.getStatus("log0").activity()).isEqualTo(MemberStatus.Activity.INACTIVE);
+        }
+    }
+
     /** Returns the activity of {@code log0} after a fence from the leader of another restored group. */
     private static MemberStatus.Activity sendFence(LogCluster cluster, Path directory, long resumeSeqNo)
             throws IOException {
