@@ -850,3 +850,16 @@ Not yet read by a second reader.
 | `BackupIT.holdsWritesUntilEveryExportIsLoaded` | The file with an appended fragment is now refused whole, in place of one rejected row. It must still leave the hold in force. |
 | `IndexExportTest.doesNotSearchAnotherIndexForOneThatWasRestoredAfterTheReadPoint` | That export now succeeds from the logs alone, and must have exactly their rows. |
 | `IndexExportTest.repeatsOnlyTheDeletionsOfIndexesFromTheSharedHistory` | Removed with its method. `CatalogRecoveryTest.keepsTheChangesOfHomeAndNamesEachConflict` requires that home's own index stays. |
+
+## The version rules of 0.5.0, and writes by query
+
+These follow [the table](external-versions.md#the-rules-as-one-table) and [969](bugs/969-query-refusal-repeats-increments.md). A second reader has yet to check them.
+
+| test | change |
+| --- | --- |
+| `FeedReplayTest` | A replayed upsert after a versioned delete must get 410, in place of 201 and a second delete. The property with the exclusions of `listAmbiguousActions` became two without any: one for mixed feeds beside another client, and one for feeds with all versions or none. Feeds gained increments, versioned updates and retries. |
+| `WriteRulesTest` | The model reads the table. The generator gained versioned updates, more versioned deletes, and version 0. |
+| The audit's `WriteRules`, and `history_checker.py` | They have the new rules. The checker predicts no write to a tombstone whose external version an unobserved write may have changed. |
+| The audit's `Workload` | On a cluster of 0.4, which may be upgraded meanwhile, it sends only sparse external versions, and no versioned delete under `allow_recreate`. On 0.5 it is unchanged. |
+| `ApiContractIT` | After a versioned delete, the 410 names that version. The former hints are checked on an id that was deleted without one. |
+| `DeleteByQueryTest`, `DeleteByQueryConditionTest` | Three cases expect 409 with the counts and the former 401, 412 or 504 as its cause. Their numbers of deleted documents are unchanged. |

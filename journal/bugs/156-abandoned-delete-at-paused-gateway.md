@@ -31,4 +31,4 @@ A write by query gets 429 if its snapshot is later than its `timeout`; its write
 
 **Cost:** A large write that is sent within a second after a pause loses the pause from its `timeout`. A pipelined write loses its wait. A long bulk takes 1 ms more for each part. Not measured.
 
-**Limits:** No node can see a delay in a proxy. A write that has reached home is executed within its `timeout`, even if its connection closes.
+**Limits:** No node can see a delay in a proxy. For a write that has reached home, see [1010](1010-abandoned-bulk-revives-deleted.md).

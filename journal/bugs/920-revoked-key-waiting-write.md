@@ -14,4 +14,4 @@
 
 **Cost.** One more key lookup for each transmission, and less coalescing with many keys. Not measured.
 
-**Limit.** Home knows no keys. A write that it has received before the revocation can still be saved, after at most `write.queue_timeout` in its queue, or within its `timeout` at a paused leader.
+**Limit.** Home knows no keys, so a write that waits there is cancelled in a [separate message](1010-abandoned-bulk-revives-deleted.md). A leader that this message does not reach, or a paused one, can still save the write within its `timeout`.
