@@ -12,4 +12,4 @@
 
 **Cost.** That of [898](898-recover-omits-deleted-indexes.md).
 
-**The same mistake.** The re-seed dropped a rebuild to which no region had switched, although its `_source` filter already applied. The merge now completes such a rebuild (`CatalogRecoveryTest.completesARebuildWhoseSourceFilterAlreadyApplies`). Any other running rebuild is dropped, which `recover` names.
+**The same mistake** dropped an announced filter: [1023](1023-recover-drops-announced-filter.md).

@@ -2,7 +2,7 @@
 
 us-west is cut off before a delete, and eu after it. The relays of us-east have the longest logs, but retention has removed the delete
 from them. The script exports from us-west, as an operator must if the other regions cannot be searched. No log has the edits after the delete,
-so `export` may demand --allow-missing-deletes. With --control the relays retain their logs.
+so `export` may demand both --allow-missing options. With --control the relays retain their logs.
 """
 
 import json
@@ -41,7 +41,8 @@ def reproduce() -> list[str]:
             raise RuntimeError("us-west reports no history mismatch")
         export = run_export(region_url, backup_directory, "listings", export_file)
         if export.returncode == 1 and "logs lack records" in export.stderr and not export_file.exists():
-            export = run_export(region_url, backup_directory, "listings", export_file, "--allow-missing-deletes")
+            options = ["--allow-missing-deletes", "--allow-missing-writes"]
+            export = run_export(region_url, backup_directory, "listings", export_file, *options)
         export.check_returncode()
         rows = [row for row in map(json.loads, export_file.read_text().splitlines()) if row.get("_id") == "sold"]
         return [] if [row["_source"] for row in rows] == [None] else [f"the deleted id has the rows {rows}"]

@@ -6,6 +6,7 @@ import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.backup.LogNodeContents;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.export.AcceptedLoss;
 import dev.tidemark.tools.export.IndexExport;
 import dev.tidemark.tools.export.LogNodeExport;
 import dev.tidemark.tools.export.SurvivingHistory;
@@ -73,7 +74,8 @@ final class ExportCommand implements Callable<Integer> {
 
     @Option(
             names = "--allow-missing-writes",
-            description = "With --data-dir, exports the writes before a torn or corrupt entry of the log.")
+            description =
+                    "Exports although the logs have a gap after the region's watermark, or a torn or corrupt entry.")
     boolean allowsMissingWrites;
 
     @Override
@@ -91,7 +93,12 @@ final class ExportCommand implements Callable<Integer> {
                 Backup backup = Backup.openBackup(Objects.requireNonNull(source.backupDirectory));
                 IndexExport export = new IndexExport(
                         SurvivingHistory.fetchHistory(target, messages::println), backup, indexName, messages::println);
-                writeFile(outputFile, output -> export.writeRows(output, allowsMissingDeletes), messages);
+                writeFile(
+                        outputFile,
+                        output -> export.writeRows(
+                                output,
+                                new AcceptedLoss(allowsMissingDeletes, allowsMissingWrites, allowsMissingWrites)),
+                        messages);
             }
         }
         return ExitCode.OK;

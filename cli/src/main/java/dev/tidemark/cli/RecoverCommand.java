@@ -9,6 +9,7 @@ import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.export.AcceptedLoss;
 import dev.tidemark.tools.export.IndexExport;
 import dev.tidemark.tools.export.RecoveryPlan;
 import dev.tidemark.tools.export.SurvivingHistory;
@@ -67,7 +68,8 @@ final class RecoverCommand implements Callable<Integer> {
 
     @Option(
             names = "--allow-missing-writes",
-            description = "Recovers although a region other than the backup's home does not answer.")
+            description =
+                    "Recovers although a region other than the backup's home does not answer, or no region has some writes.")
     boolean allowsMissingWrites;
 
     @Override
@@ -149,7 +151,9 @@ final class RecoverCommand implements Callable<Integer> {
         for (IndexMetadata index : indexes) {
             IndexExport export = new IndexExport(survivor, backup, index.name(), getOutput()::println);
             ExportCommand.writeFile(
-                    resolveFile(directory, index), file -> export.writeRows(file, allowsMissingDeletes), getOutput());
+                    resolveFile(directory, index),
+                    file -> export.writeRows(file, new AcceptedLoss(allowsMissingDeletes, allowsMissingWrites, false)),
+                    getOutput());
         }
     }
 

@@ -6,6 +6,17 @@ import org.junit.jupiter.api.Test;
 
 class HistoryTest {
     @Test
+    void sharesNoWriteAfterABackupThatWasRestoredTwice() {
+        History restored = History.EMPTY.appendEpoch(1, 1).appendEpoch(new History.Epoch(2, 11, EpochCause.RESTORE));
+        History first = restored.appendEpoch(new History.Epoch(3, 1_000, EpochCause.ELECTION));
+        History second = restored.appendEpoch(new History.Epoch(4, 2_000, EpochCause.ELECTION));
+        History rolledBack = first.appendEpoch(new History.Epoch(5, 1_200, EpochCause.ELECTION));
+
+        assertThat(LostHistories.findSharedWriteSeqNo(first, 1_500, second)).isEqualTo(10);
+        assertThat(LostHistories.findSharedWriteSeqNo(first, 1_500, rolledBack)).isEqualTo(1_199);
+    }
+
+    @Test
     void takesAStoredCauseOverTheIdAndTheLengthOfAnEpoch() {
         long id = LegacyEpochs.createRollbackEpochId(1);
         History elected = History.EMPTY.appendEpoch(new History.Epoch(id, 1, EpochCause.ELECTION));

@@ -1,6 +1,7 @@
 package dev.tidemark.protocol.home;
 
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LostHistories;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,10 +37,10 @@ public record ExportCoverage(
         return new ExportCoverage(epochs, seqNo, votingRelaysByRegion, formerHome, region, allowsMissingWrites);
     }
 
-    /** A position from a relay of release 0.4.0 has no epoch. */
+    /** A re-seed in the export's history supersedes every earlier position. One from a relay of release 0.4.0 has no epoch. */
     public boolean containsPosition(History.Position position) {
-        return position.epochId() == 0
-                ? position.seqNo() <= seqNo
-                : new History(epochs).containsPosition(position, seqNo);
+        History history = LostHistories.createHistory(epochs);
+        return position.seqNo() < history.reseedSeqNo()
+                || (position.epochId() == 0 ? position.seqNo() <= seqNo : history.containsPosition(position, seqNo));
     }
 }

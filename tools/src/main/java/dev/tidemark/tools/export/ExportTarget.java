@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.LostHistories;
 import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
@@ -81,8 +82,10 @@ public final class ExportTarget {
         }
         RegionHistory region = fetchCurrentHistory();
         setHomeState(region);
-        sharedSeqNo = new History(header.epochs()).findCommonSeqNo(header.watermark(), new History(region.epochs()));
-        if (sharedSeqNo < header.afterSeqNo() && !hasWholeIndex()) {
+        History history = new History(header.epochs());
+        History homeHistory = new History(region.epochs());
+        sharedSeqNo = LostHistories.findSharedWriteSeqNo(history, header.watermark(), homeHistory);
+        if (history.findCommonSeqNo(header.watermark(), homeHistory) < header.afterSeqNo() && !hasWholeIndex()) {
             throw new IOException("the file has the changes after seq_no " + header.afterSeqNo()
                     + ", but home has that history only through " + sharedSeqNo
                     + "; restore the backup that the export was given");
@@ -168,6 +171,7 @@ public final class ExportTarget {
         RestResponse response = gateway.execute(RestRequest.create("POST", path + "?timeout=10s"));
         if (response.status() == 504
                 && (response.describe().contains("until it is re-seeded")
+                        || (homeCatalog != null && homeCatalog.writeHold() != null)
                         || !fetchRegionsAwaitingReseed().isEmpty())) {
             log.accept("the rows become searchable in this region with its re-seed");
         } else if (!response.isSuccessful()) {

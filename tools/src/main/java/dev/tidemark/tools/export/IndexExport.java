@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LostHistories;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.protocol.history.BackupContents;
@@ -74,8 +75,9 @@ public final class IndexExport {
         long afterSeqNo = sharedBackupSeqNo;
         long sharedHomeSeqNo = sharedBackupSeqNo;
         if (region.homeEpochs() != null) {
-            sharedHomeSeqNo = history.findCommonSeqNo(region.watermark(), new History(region.homeEpochs()));
-            if (sharedHomeSeqNo == region.watermark()) {
+            History homeHistory = new History(region.homeEpochs());
+            sharedHomeSeqNo = LostHistories.findSharedWriteSeqNo(history, region.watermark(), homeHistory);
+            if (history.findCommonSeqNo(region.watermark(), homeHistory) == region.watermark()) {
                 throw new IOException("the region follows home, so it holds no write that home lacks; export from a"
                         + " region that 'status' shows in the state mismatch");
             }
@@ -154,13 +156,11 @@ public final class IndexExport {
                 RegionHistory.class);
     }
 
-    /**
-     * Returns a summary of the rows. Fails if the region has lost a tombstone that home may lack, unless {@code allowsMissingDeletes}.
-     */
-    public String writeRows(Writer file, boolean allowsMissingDeletes) throws IOException {
+    /** Returns a summary of the rows. Fails if they lack more than {@code accepted}. */
+    public String writeRows(Writer file, AcceptedLoss accepted) throws IOException {
         ExportWriter output = new ExportWriter(file, header);
         RelayDeletes logs = new RelayDeletes(gateway, region, header.index().id());
-        exportTail(logs, output, allowsMissingDeletes);
+        exportTail(logs, output, accepted);
         long lastMissingSeqNo = logs.scanRecords(
                 Math.max(header.afterSeqNo(), header.index().id()),
                 readPointSeqNo,
@@ -170,7 +170,7 @@ public final class IndexExport {
             String gap = "the relays' logs lack records through seq_no " + lastMissingSeqNo
                     + ", so an id that was both created and deleted"
                     + " between the backup and that position gets no delete, and can be created again";
-            reportGap(gap, lastMissingSeqNo, allowsMissingDeletes);
+            reportGap(gap, lastMissingSeqNo, accepted.tombstones(), "--allow-missing-deletes");
             deriveDeletes(output);
         }
         if (isServed) {
@@ -187,7 +187,8 @@ public final class IndexExport {
     }
 
     /** Exports the writes that no search shows. It scans twice, because a file must have only the last row of an id. */
-    private void exportTail(RelayDeletes logs, ExportWriter output, boolean allowsGap) throws IOException {
+    private void exportTail(RelayDeletes logs, ExportWriter output, AcceptedLoss accepted) throws IOException {
+        boolean allowsGap = accepted.unservedWrites();
         long afterSeqNo = Math.max(header.afterSeqNo(), readPointSeqNo);
         long lastMissingSeqNo =
                 logs.scanRecords(afterSeqNo, region.watermark(), true, records -> records.forEach(tail::addRecord));
@@ -214,6 +215,9 @@ public final class IndexExport {
                                     .toList(),
                             rowWriter));
         }
+        if (lastMissingSeqNo > 0 && !accepted.servedWrites()) {
+            requireLatestRegion();
+        }
         List<DocumentRecord.Update> lostUpdates = tail.listPendingUpdates();
         if (!lostUpdates.isEmpty()) {
             String gap =
@@ -222,18 +226,18 @@ public final class IndexExport {
             reportGap(
                     gap,
                     lostUpdates.stream().mapToLong(DocumentRecord::seqNo).max().orElseThrow(),
-                    allowsGap);
+                    allowsGap,
+                    "--allow-missing-writes");
         }
         if (lastMissingSeqNo > 0) {
-            requireLatestRegion();
             String gap = "the relays' logs lack records between " + (isServed ? "the region's watermark " : "seq_no ")
                     + readPointSeqNo + " and seq_no " + lastMissingSeqNo
                     + ", so the file lacks those writes and deletes";
-            reportGap(gap, lastMissingSeqNo, allowsGap);
+            reportGap(gap, lastMissingSeqNo, allowsGap, "--allow-missing-writes");
         }
     }
 
-    /** The replicas of a region with a later read point have the writes that the logs lack, so no option may discard them. */
+    /** The replicas of a region with a later read point have the writes that the logs lack. */
     private void requireLatestRegion() throws IOException {
         JsonNode regions = gateway.executeWithRetries(RestRequest.create("GET", "/_replication"), RETRY_TIMEOUT)
                 .requireJson()
@@ -243,17 +247,20 @@ public final class IndexExport {
             if (other.getValue().path("history_mismatch").asBoolean(false)
                     && watermark > servedSeqNo
                     && watermark <= region.watermark()) {
-                throw new IOException("the relays' logs lack records after the region's watermark " + servedSeqNo
-                        + ", which region [" + other.getKey() + "] serves through seq_no " + watermark
-                        + "; use a gateway of that region");
+                throw new IOException(
+                        "the relays' logs lack records after the region's watermark " + servedSeqNo
+                                + ", which region [" + other.getKey() + "] serves through seq_no " + watermark
+                                + "; use a gateway of that region. If it cannot be searched, run 'export' with --allow-missing-writes");
             }
         }
     }
 
-    /** Exports the pending updates whose documents were put by the read point. */
+    /** Exports the pending updates whose documents were put by the read point, or loaded before a re-seed that it has yet to pass. */
     private void exportSearchableUpdates(IOConsumer<DocumentRecord> rowWriter) throws IOException {
+        long maxContentSeqNo = Math.max(
+                readPointSeqNo, LostHistories.createHistory(region.epochs()).reseedSeqNo());
         List<String> ids = tail.listPendingUpdates().stream()
-                .filter(update -> update.contentSeqNo() <= readPointSeqNo)
+                .filter(update -> update.contentSeqNo() <= maxContentSeqNo)
                 .map(DocumentRecord::id)
                 .toList();
         int pageSize = MAX_HIT_PAGE_SIZE;
@@ -282,11 +289,12 @@ public final class IndexExport {
     }
 
     /** Fails if home may lack the records through {@code lastMissingSeqNo}, unless {@code allowsGap}. */
-    private void reportGap(String description, long lastMissingSeqNo, boolean allowsGap) throws IOException {
+    private void reportGap(String description, long lastMissingSeqNo, boolean allowsGap, String option)
+            throws IOException {
         if (lastMissingSeqNo > knownTombstonesSeqNo && !allowsGap) {
-            throw new IOException(
-                    description
-                            + "; start any relay that is down, use a later backup or another region, or accept that with --allow-missing-deletes");
+            throw new IOException(description
+                    + "; start any relay that is down, use a later backup or another region, or accept that with "
+                    + option);
         }
         log.accept(description);
     }

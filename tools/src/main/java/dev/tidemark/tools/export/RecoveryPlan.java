@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.LostHistories;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
@@ -31,8 +32,8 @@ public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sh
         Catalog home = Objects.requireNonNull(
                         IndexExport.fetchHomeHistory(history.gateway()).catalog())
                 .decodeCatalog();
-        long sharedSeqNo = new History(history.logEnd().epochs())
-                .findCommonSeqNo(history.logEnd().watermark(), home.history());
+        long sharedSeqNo = LostHistories.findSharedWriteSeqNo(
+                new History(history.logEnd().epochs()), history.logEnd().watermark(), home.history());
         Catalog base = history.fetchPastIndexes(sharedSeqNo)
                 .map(PastIndexes::catalog)
                 .map(EncodedCatalog::decodeCatalog)

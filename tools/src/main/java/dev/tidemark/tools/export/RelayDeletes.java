@@ -2,6 +2,7 @@ package dev.tidemark.tools.export;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LostHistories;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.protocol.history.DeletePage;
 import dev.tidemark.protocol.history.RegionHistory;
@@ -64,11 +65,14 @@ final class RelayDeletes {
             }
             // A shorter log may have the records of a gap in the longest one.
             sourceRelays.add(candidates.get(index));
-            DeletePage page = parsePage(responses[index]);
-            if (page == null || followsRecoveredHome(page)) {
+            DeletePage page = Json.MAPPER.readValue(responses[index].body(), DeletePage.class);
+            if (!hasRecords(page) || !(sharesHistory(page) || supersedesRegion(page)) || followsRecoveredHome(page)) {
                 continue;
             }
-            if (new History(endEpochs).conflictsWith(endSeqNo, new History(page.epochs()), page.headSeqNo())) {
+            History endHistory = LostHistories.createHistory(endEpochs);
+            History history = LostHistories.createHistory(page.epochs());
+            if (endHistory.conflictsWith(endSeqNo, history, page.headSeqNo())
+                    && history.conflictsWith(page.headSeqNo(), endHistory, endSeqNo)) {
                 throw new IOException("the relays [" + endRelay + "] and [" + candidates.get(index)
                         + "] hold different histories after seq_no " + region.watermark()
                         + "; start home, and export from a region that 'status' shows in the state mismatch");
@@ -93,6 +97,12 @@ final class RelayDeletes {
                 region.indexes(),
                 region.changesByIndexId(),
                 region.catalog());
+    }
+
+    /** A log continues the read point through a re-seed that the region has not finished. Only home's epochs show that this is not its own. */
+    private boolean supersedesRegion(DeletePage page) {
+        return region.homeEpochs() != null
+                && LostHistories.createHistory(page.epochs()).reseedSeqNo() > region.watermark();
     }
 
     /** A region that ends before two histories part is a prefix of both, so its own epochs exclude neither. */
@@ -154,9 +164,15 @@ final class RelayDeletes {
             return null;
         }
         DeletePage page = Json.MAPPER.readValue(response.body(), DeletePage.class);
+        return hasRecords(page) && sharesHistory(page) ? page : null;
+    }
+
+    private static boolean hasRecords(DeletePage page) {
+        return page.lastSeqNo() > page.afterSeqNo();
+    }
+
+    private boolean sharesHistory(DeletePage page) {
         long lastSeqNo = Math.min(page.lastSeqNo(), region.watermark());
-        boolean sharesHistory =
-                new History(region.epochs()).findCommonSeqNo(lastSeqNo, new History(page.epochs())) == lastSeqNo;
-        return page.lastSeqNo() > page.afterSeqNo() && sharesHistory ? page : null;
+        return new History(region.epochs()).findCommonSeqNo(lastSeqNo, new History(page.epochs())) == lastSeqNo;
     }
 }

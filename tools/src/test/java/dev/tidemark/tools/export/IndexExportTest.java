@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -68,6 +69,7 @@ class IndexExportTest {
     private final Map<String, DeletePage> tailPagesByRelay = new HashMap<>();
 
     private @Nullable History homeHistory;
+    private boolean allowsMissingWrites;
     private long remoteWatermark = READ_POINT_SEQ_NO;
 
     @BeforeAll
@@ -127,7 +129,7 @@ class IndexExportTest {
         setTailRecords(List.of(), List.of(), List.of(createUpdate(13, "edited", 12)));
 
         assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
-                .hasMessageContainingAll("1 attribute updates, such as [edited]", "--allow-missing-deletes");
+                .hasMessageContainingAll("1 attribute updates, such as [edited]", "--allow-missing-writes");
     }
 
     private void setTailRecords(
@@ -159,17 +161,34 @@ class IndexExportTest {
     void namesTheRegionThatServesTheWritesOfAGap() {
         tailPagesByRelay.put("eu-1", createTailPage(GAP_END_SEQ_NO, HEAD_SEQ_NO, "after-gap"));
         remoteWatermark = HEAD_SEQ_NO;
+        allowsMissingWrites = true;
 
         assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
-                .hasMessageContaining("region [us] serves")
-                .hasMessageNotContaining("--allow-missing-deletes");
+                .hasMessageContaining("region [us] serves");
+    }
+
+    @Test
+    void exportsTheLogOfAReseedThatTheRegionHasNotFinished() throws IOException {
+        History restored = HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1);
+        homeHistory = HISTORY.appendEpoch(9, BACKUP_SEQ_NO + 1);
+        var reseed = new History.Epoch(8, GAP_END_SEQ_NO, EpochCause.RESEED);
+        History reseeded = new History(
+                Stream.concat(restored.epochs().stream(), Stream.of(reseed)).toList());
+        tailPagesByRelay.put("eu-1", createTailPage(reseeded, GAP_END_SEQ_NO, HEAD_SEQ_NO, "edited"));
+        assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
+                .hasMessageContaining("--allow-missing-writes");
+        allowsMissingWrites = true;
+
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())))
+                .contains(
+                        "{'_id':'edited','_version':2,'_source':null}", "{'_id':'searched','_version':1,'_source':{}}");
     }
 
     @Test
     void failsIfEveryLogHasAGapAfterTheReadPoint() {
         tailPagesByRelay.put("eu-1", createTailPage(GAP_END_SEQ_NO, HEAD_SEQ_NO, "after-gap"));
         assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
-                .hasMessageContainingAll("watermark 10 and seq_no 15", "--allow-missing-deletes");
+                .hasMessageContainingAll("watermark 10 and seq_no 15", "--allow-missing-writes");
     }
 
     @ParameterizedTest
@@ -279,7 +298,7 @@ class IndexExportTest {
                             new Backup(backupDirectory, manifest),
                             "items",
                             _ -> {})
-                    .writeRows(output, false);
+                    .writeRows(output, new AcceptedLoss(true, allowsMissingWrites, false));
             ExportChecksum.verifyLines(new BufferedReader(new StringReader(output.toString())));
             List<String> lines = output.toString().replace('"', '\'').lines().toList();
             return lines.subList(0, lines.size() - 1);

@@ -1,4 +1,4 @@
-# 1050. A repeated `recover` ended the hold after `reseed --before-load`
+# 1024. A repeated `recover` ended the hold after `reseed --before-load`
 
 **Found by** an independent model tester of recovery, on real processes.
 

@@ -1,4 +1,4 @@
-# 1051. `--allow-missing-deletes` discarded writes that another region served
+# 1020. `--allow-missing-deletes` discarded writes that another region served
 
 **Found by** an independent model tester of recovery, on real processes.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The export's end was that of the longest log, whatever its gaps, so it seemed to cover every region.
 
-**Fix.** A gap after the read point fails the export if a region serves a later position of that history, whatever the options. The message names that region.
+**Fix.** A gap after the read point fails the export if a region serves a later position of that history, whatever the options of `recover`; only `export --allow-missing-writes` accepts it. The message names that region. Any other such gap needs `--allow-missing-writes`.
 
 **Test.** `IndexExportTest.namesTheRegionThatServesTheWritesOfAGap`.
 
