@@ -846,6 +846,7 @@ Not yet read by a second reader.
 | test | change |
 | --- | --- |
 | `BackupIT`, the index `renamed` | A restore now keeps the alias, so the test deletes it to get the same conflict. |
+| `IndexExportTest`, `operator_export_skips_gap_in_longest_log.py` | A gap after the read point now needs `--allow-missing-writes`, so the tests expect and pass that option. The expected rows are unchanged. |
 | `WriteHoldTest` | Its loads accept missing writes, because its home gets no reports. `RegionEvidenceTest` covers the default. |
 | `BackupIT.holdsWritesUntilEveryExportIsLoaded` | The file with an appended fragment is now refused whole, in place of one rejected row. It must still leave the hold in force. |
 | `IndexExportTest.doesNotSearchAnotherIndexForOneThatWasRestoredAfterTheReadPoint` | That export now succeeds from the logs alone, and must have exactly their rows. |

@@ -92,7 +92,7 @@ NDJSON and bulks cannot hold a line break between a source's JSON tokens, so tha
 A region's only tombstones are in its relays' logs. If [their retention](../../docs/configuration.md) does not reach back to the last position
 that home shares, `export` fails. With `--allow-missing-deletes` it looks up every id of the backup instead. Such a delete gets home's version plus one, and an id that was both created and
 deleted between the backup and the start of those logs can be created again. Back up more often than the retention to avoid that.
-`export` also fails if every log has a gap beyond the region's watermark; with that option, the file lacks the writes of the gap.
+`export` also fails if every log has a gap beyond the region's watermark; with `--allow-missing-writes`, the file lacks the writes of the gap.
 
 ## Re-seed
 
