@@ -161,10 +161,19 @@ class ClientExamplesIT {
                         "Restarted with create-or-update" + finalState);
     }
 
+    @Test
+    void postgresqlOutboxCoversSalesRelistingsAndReplays() throws Exception {
+        checkPostgresqlOutbox(8);
+    }
+
     @Tag("connectors")
-    @ParameterizedTest
-    @ValueSource(ints = {8, 100_000})
-    void postgresqlOutboxCoversSalesRelistingsAndReplays(int listingCount) throws Exception {
+    @Test
+    void postgresqlOutboxSendsManyBatches() throws Exception {
+        checkPostgresqlOutbox(100_000);
+    }
+
+    private void checkPostgresqlOutbox(int listingCount) throws Exception {
+        Programs.locateOrSkip("jq");
         String script = EXAMPLES_DIRECTORY
                 .resolve("postgresql/test.sh")
                 .toAbsolutePath()
