@@ -190,6 +190,10 @@ record ColumnConverter(
             return value;
         }
         String text = value.asString();
+        // As epoch milliseconds, a compact date or epoch seconds would be in 1970.
+        if (type.equals("date") && text.matches("\\d{8,10}")) {
+            return convertCell(text);
+        }
         if ((ISO_DATE.matcher(text).matches() && !ValueFormats.swapsDayAndMonth(datePattern, "uuuu-M-d"))
                 || (!canRead(value) && !type.equals("geo_point"))) {
             if (SERVER_NUMBER.matcher(text.strip()).matches()) {

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -79,8 +80,15 @@ public final class InputFile implements Closeable {
         bytes.mark(2);
         boolean gzipped = (bytes.read() | bytes.read() << 8) == GZIPInputStream.GZIP_MAGIC;
         bytes.reset();
+        // GZIPInputStream would take a truncated or corrupt header of a later member for the end of the file.
         return new BufferedReader(new InputStreamReader(
-                gzipped ? new GZIPInputStream(bytes, PREFIX_LENGTH) : bytes, options.encoding.newDecoder()));
+                gzipped
+                        ? GzipCompressorInputStream.builder()
+                                .setInputStream(bytes)
+                                .setDecompressConcatenated(true)
+                                .get()
+                        : bytes,
+                options.encoding.newDecoder()));
     }
 
     private RowReader openReader(Consumer<String> log) throws IOException {

@@ -41,7 +41,7 @@ final class ValueFormats {
     static final Pattern CURRENCY_SYMBOL = Pattern.compile("[\\p{Sc}&&[^\u00A2\uFFE0]]");
 
     private static final String CURRENCY = "(?:" + CURRENCY_SYMBOL + " ?)?";
-    private static final String TIME_PATTERN = "[['T'][,][ ][h:mm[:ss][ ]a][H:mm[:ss]";
+    private static final String TIME_PATTERN = "[['T'][,][ ][h:mm[:ss][ ]a][H:mm[:ss";
     private static final List<String> UNAMBIGUOUS_DATE_PATTERNS = List.of(
             "uuuu-M-d",
             "uuuu/M/d",
@@ -160,7 +160,7 @@ final class ValueFormats {
                 .parseCaseInsensitive()
                 .appendPattern(datePattern + TIME_PATTERN)
                 .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
-                .appendPattern("][ ]['GMT']['UTC'][XXX][X][[ ]'UTC']]")
+                .appendPattern("]][ ]['GMT']['UTC'][XXX][X][[ ]'UTC']]")
                 .toFormatter(Locale.US)
                 .withResolverStyle(ResolverStyle.STRICT);
     }

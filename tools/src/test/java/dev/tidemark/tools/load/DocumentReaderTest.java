@@ -63,6 +63,15 @@ class DocumentReaderTest {
         assertThat(readAll(bytes.toByteArray())).containsExactly(FIRST, SECOND);
         assertThatThrownBy(() -> readAll(Arrays.copyOf(bytes.toByteArray(), 40)))
                 .hasMessageContaining("truncated");
+
+        int memberLength = bytes.size();
+        bytes.writeBytes(bytes.toByteArray());
+        assertThat(readAll(bytes.toByteArray())).containsExactly(FIRST, SECOND, FIRST, SECOND);
+        assertThatThrownBy(() -> readAll(Arrays.copyOf(bytes.toByteArray(), memberLength + 5)))
+                .hasMessageContaining("truncated");
+        byte[] corrupt = bytes.toByteArray();
+        corrupt[memberLength] = 'x';
+        assertThatThrownBy(() -> readAll(corrupt)).hasMessageContaining(".gz");
     }
 
     @Test

@@ -30,6 +30,7 @@ class SourceConverterTest {
             'type':'date'; --date-format=dd.MM.yy; 31.12.99; {'value':'1999-12-31'}
             'type':'date'; --date-format=dd.MM.yy; 31.12.30; {'value':'2030-12-31'}
             'type':'date'; --date-format=dd.MM.yy; 31.12.2099; {'value':'2099-12-31'}
+            'type':'date'; ; 2024-01-31 10:30.5; is not a date
             'type':'rank_feature'; --decimal-separator=point; 1,200; {'value':1200}
             'type':'float'; ; 16777217; more digits than the type float
             'type':'float'; ; 0.123456789; {'value':0.123456789}
@@ -69,6 +70,13 @@ class SourceConverterTest {
         assertThat(convertRow(mapping, option, "{\"_id\":1,\"value\":\"" + text + "\"}"))
                 .contains(expected);
         assertThat(convertRow(mapping, option, "_id;value\n1;N/A")).isEqualTo("{}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20240131, is not a date", "1706659200, is not a date", "1706659200000, {'value':'1706659200000'}"})
+    void rejectsAJsonStringThatTheServerWouldReadAs1970(String text, String expected) throws IOException {
+        assertThat(convertRow("'type':'date'", null, "{\"_id\":1,\"value\":\"" + text + "\"}"))
+                .contains(expected);
     }
 
     @Test

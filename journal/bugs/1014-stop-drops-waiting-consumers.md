@@ -1,4 +1,4 @@
-# 1063. A stopping gateway closed the connections of waiting consumers
+# 1014. A stopping gateway closed the connections of waiting consumers
 
 **Found by** an independent model tester of clients, on real processes.
 
@@ -7,5 +7,7 @@
 **Cause.** The server waits 15 s for its requests, and nothing ended a longer wait.
 
 **Fix.** The gateway ends every wait before it stops its server, so each consumer gets its cursor. It costs nothing.
+
+**Remainder.** By reading, a request for health with `wait_for_status` and a `timeout` above 15 s is still closed.
 
 **Test.** `GatewayRoleTest.answersAWaitingRequestForChangesWhenItStops`.

@@ -1,4 +1,4 @@
-# 1060. `load` merged rows whose id was a null or a rounded number
+# 1011. `load` merged rows whose id was a null or a rounded number
 
 **Found by** an independent model tester of clients, on real processes.
 

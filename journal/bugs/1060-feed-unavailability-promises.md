@@ -1,4 +1,4 @@
-# 1064. The feed and its command departed from two promises about unavailability
+# 1060. The feed and its command departed from two promises about unavailability
 
 **Found by** an independent model tester of clients, as leads: the first on real processes, the second by reading.
 

@@ -1,4 +1,4 @@
-# 1062. `load` read the year 99 as 2099
+# 1013. `load` read the year 99 as 2099
 
 **Found by** an independent model tester of clients, on real processes.
 
