@@ -25,6 +25,9 @@ public final class Units {
             Map.of("bit", 1L, "kbit", 1_000L, "mbit", 1_000_000L, "gbit", 1_000_000_000L);
     private static final long RATIO_SCALE = 1_000_000_000L;
 
+    /** Release 0.4.0 stored {@code M} as minutes, whose count as months would overflow in nanoseconds. */
+    private static final Duration MAX_MONTHS_RETENTION = Duration.ofDays(36_500);
+
     private Units() {}
 
     public static Duration parseDuration(String text) {
@@ -33,10 +36,11 @@ public final class Units {
 
     /** Parses how long something is kept. As in date math, {@code M} is a month, which here has 31 days. */
     public static Duration parseRetention(String text) {
-        return hasMonthUnit(text)
-                ? Duration.ofNanos(
-                        parseQuantity(text, Map.of("m", Duration.ofDays(31).toNanos())))
-                : parseDuration(text);
+        if (!hasMonthUnit(text)) {
+            return parseDuration(text);
+        }
+        long seconds = parseQuantity(text, Map.of("m", Duration.ofDays(31).toSeconds()));
+        return Duration.ofSeconds(Math.min(seconds, MAX_MONTHS_RETENTION.toSeconds()));
     }
 
     /** Parses a distance between dates, in which {@code M} would be a month, and so has no fixed length. */

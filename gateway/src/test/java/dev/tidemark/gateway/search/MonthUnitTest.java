@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Where it could mean a month, {@code M} is never a minute. */
 class MonthUnitTest {
     @ParameterizedTest
-    @CsvSource({"2M, P62D", "2m, PT2M", "2H, PT2H"})
+    @CsvSource({"2M, P62D", "10080M, P36500D", "2m, PT2M", "2H, PT2H"})
     void retainsForMonths(String text, Duration expected) {
         String definition = "{'settings': {'deleted_retention': '" + text + "'}}";
 

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Phrases whose analyzer has multi-word synonyms, and several tokens at other positions. */
 class PhraseGraphTest {
@@ -95,6 +97,41 @@ class PhraseGraphTest {
                         .map(Object::toString)
                         .containsExactlyInAnyOrder(expectedIds.split(" "));
             }
+        }
+    }
+
+    private static SmallIndex createAcronymIndex(String synonym) throws IOException {
+        return new SmallIndex(
+                """
+                'number_of_shards': 1, 'analysis': {
+                  'filter.graph': {'type': 'synonym_graph', 'synonyms': ['it, %s']},
+                  'analyzer.default': {'tokenizer': 'standard', 'filter': 'stop'},
+                  'analyzer.default_search': {'tokenizer': 'standard', 'filter': ['graph', 'stop']}}""".formatted(synonym),
+                "'title': {'type': 'text'}",
+                "{'title': 'it manager'}",
+                "{'title': '" + synonym + " manager'}",
+                "{'title': 'cook'}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'operator': 'and'", "'minimum_should_match': '100%'"})
+    void doesNotRequireTheSynonymsOfAStopWord(String parameter) throws IOException {
+        try (SmallIndex index = createAcronymIndex("information technology")) {
+            assertThat(index.searchIds("{'match': {'title': {'query': 'it manager', " + parameter + "}}}"))
+                    .containsExactlyInAnyOrder(1, 2);
+            assertThat(index.searchIds("{'match': {'title': {'query': 'it', " + parameter + "}}}"))
+                    .containsExactly(2);
+        }
+    }
+
+    /** An expected failure: the search should also find document 1. */
+    @Test
+    void stillRequiresTheOneWordSynonymOfAStopWord() throws IOException {
+        try (SmallIndex index = createAcronymIndex("tech")) {
+            List<Integer> ids = index.searchIds("{'match': {'title': {'query': 'it manager', 'operator': 'and'}}}");
+
+            assertThatThrownBy(() -> assertThat(ids).containsExactlyInAnyOrder(1, 2))
+                    .isInstanceOf(AssertionError.class);
         }
     }
 }

@@ -185,4 +185,23 @@ class RankingTest {
             });
         }
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 14, 28})
+    void histogramOfAScaledFloatIsExactForAFinerInterval(int hundredths) throws IOException {
+        try (SmallIndex ranked = createRankedIndex(1, 100)) {
+            JsonNode buckets = ranked.executeSearch(
+                            "{'aggs': {'a': {'histogram': {'field': 'rating', 'min_doc_count': 1, 'interval': "
+                                    + hundredths / 100.0 + "}}}}")
+                    .at("/aggregations/a/buckets");
+
+            assertThat(buckets.findValues("key"))
+                    .map(key -> (int) Math.round(100 * key.asDouble()))
+                    .isEqualTo(IntStream.rangeClosed(1, 100)
+                            .map(id -> 10 * id / hundredths * hundredths)
+                            .distinct()
+                            .boxed()
+                            .toList());
+        }
+    }
 }

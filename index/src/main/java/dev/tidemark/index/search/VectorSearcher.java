@@ -1,6 +1,7 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.HashRange;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.LiveSearcher;
@@ -17,6 +18,7 @@ import org.apache.lucene.search.Query;
 /** A {@link LiveSearcher} that also executes {@code knn} queries. Not thread-safe. */
 final class VectorSearcher extends LiveSearcher {
     private final ShardId shardId;
+    private final int shardCount;
     private final VectorIndexes indexes;
 
     /** Hits and aggregations have separate plans, and must see the same neighbors even if a build finishes meanwhile. */
@@ -25,7 +27,13 @@ final class VectorSearcher extends LiveSearcher {
     VectorSearcher(ShardView view, CachedShard shard, Runnable deadlineCheck) {
         super(view.getSearcher(), shard, deadlineCheck);
         shardId = view.getShard();
+        shardCount = view.getLayout().shardCount();
         indexes = shard.getVectorIndexes();
+    }
+
+    @Override
+    public HashRange getHashRange() {
+        return HashRange.ofShard(shardId.shardNumber(), shardCount);
     }
 
     @Override

@@ -25,7 +25,7 @@ public final class HistogramAggregation extends BucketAggregation {
         if (interval <= 0) {
             throw new IllegalArgumentException("[interval] of aggregation [" + name + "] must be greater than 0");
         }
-        bucketKeys = new HistogramKeys(interval, parameters.getDouble("offset", 0), input.scalingFactor());
+        bucketKeys = HistogramKeys.createKeys(interval, parameters.getDouble("offset", 0), input.scalingFactor());
         minDocCount = parameters.getInt("min_doc_count", 0, 0, Integer.MAX_VALUE);
         keyed = parameters.getBoolean("keyed", false);
         order = BucketOrder.parseOrder(parameters, children, false);

@@ -14,6 +14,17 @@ public record HistogramKeys(double interval, double offset, double scalingFactor
     /** Below this count of intervals, different counts have different products with the interval. */
     private static final double MAX_EXACT_COUNT = 0x1p52;
 
+    /** Raises {@code scalingFactor} by the power of ten that makes the interval and the offset integers too, if a small one does. */
+    static HistogramKeys createKeys(double interval, double offset, double scalingFactor) {
+        for (int multiplier = 1; scalingFactor > 0 && multiplier <= 1_000_000; multiplier *= 10) {
+            HistogramKeys keys = new HistogramKeys(interval, offset, scalingFactor * multiplier);
+            if (keys.scaleValue(interval) % 1 == 0 && keys.scaleValue(offset) % 1 == 0) {
+                return keys;
+            }
+        }
+        return new HistogramKeys(interval, offset, scalingFactor);
+    }
+
     /** Returns the start of the bucket of {@code value}, less the offset. */
     double computeDistance(double value) {
         double distance = countIntervals(value) * interval;

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
@@ -36,9 +37,13 @@ record FieldGroup(
         } else {
             TextAnalysis analysis = new TextAnalysis(analyzer, budget);
             analysis.setAutoGenerateMultiTermSynonymsPhraseQuery(usesSynonymPhrases());
-            tokens = isPhrase
-                    ? analysis.createPhraseQuery(name, text, options.slop)
-                    : analysis.createBooleanQuery(name, text, options.operator);
+            if (isPhrase) {
+                tokens = analysis.createPhraseQuery(name, text, options.slop);
+            } else if (options.operator == Occur.MUST || options.minimumShouldMatch != null) {
+                tokens = analysis.createRequiredWords(name, text, options.operator);
+            } else {
+                tokens = analysis.createBooleanQuery(name, text, options.operator);
+            }
             lastIsPrefix &= analysis.endsInPrefix();
         }
         if (tokens == null) {

@@ -1,5 +1,6 @@
 package dev.tidemark.query.dsl;
 
+import dev.tidemark.core.record.HashRange;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,10 +32,15 @@ record ListedNeighbors(SortedMap<BytesRef, Float> scoresByIdTerm) implements Sha
 
     @Override
     public Query expandQuery(ShardSearcher searcher) throws IOException {
+        HashRange range = searcher.getHashRange();
+        List<Map.Entry<BytesRef, Float>> neighbors =
+                scoresByIdTerm.tailMap(StoredDocuments.encodeHash(range.start())).entrySet().stream()
+                        .takeWhile(neighbor -> range.contains(StoredDocuments.decodeHash(neighbor.getKey())))
+                        .toList();
         List<ScoreDoc> hits = new ArrayList<>();
         for (LeafReaderContext leaf : searcher.getLeafContexts()) {
             StoredDocuments documents = new StoredDocuments(leaf.reader());
-            for (Map.Entry<BytesRef, Float> neighbor : scoresByIdTerm.entrySet()) {
+            for (Map.Entry<BytesRef, Float> neighbor : neighbors) {
                 searcher.checkDeadline();
                 int docId = documents.findDocId(neighbor.getKey());
                 if (docId >= 0) {

@@ -1,5 +1,6 @@
 package dev.tidemark.query.dsl;
 
+import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.IndexReaderContext;
@@ -40,6 +41,11 @@ public abstract class ShardSearcher extends IndexSearcher {
 
     /** Returns the default pivot of a {@code rank_feature} field, from the live documents. */
     public abstract float computeFeaturePivot(String fieldName) throws IOException;
+
+    /** Returns a range that has the hashes of all ids of the shard. */
+    public HashRange getHashRange() {
+        return HashRange.ALL;
+    }
 
     /** Returns a {@link ScoredDocsQuery} with the result of {@code request}. */
     public Query findNeighbors(NeighborRequest request) throws IOException {

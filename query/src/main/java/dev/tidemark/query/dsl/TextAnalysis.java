@@ -14,6 +14,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,28 @@ final class TextAnalysis extends QueryBuilder {
     private final QueryBudget budget;
     private boolean endsInPrefix;
     private boolean hasRestoredGraph;
+    private boolean omitsOptionalSections;
 
     TextAnalysis(Analyzer textAnalyzer, QueryBudget budget) {
         super(textAnalyzer);
         this.budget = budget;
         setEnableGraphQueries(Analyzers.allowsGraphQueries(textAnalyzer));
+    }
+
+    /**
+     * As {@link #createBooleanQuery(String, String, Occur)}, for words of which several may be required. A section of a graph that has a
+     * path of only removed tokens must not be required, so it is omitted like a stop word, unless the text has no other.
+     */
+    @Nullable
+    Query createRequiredWords(String fieldName, String text, Occur operator) {
+        omitsOptionalSections = true;
+        Query query = createBooleanQuery(fieldName, text, operator);
+        omitsOptionalSections = false;
+        return hasRestoredGraph
+                        && query instanceof BooleanQuery words
+                        && words.clauses().isEmpty()
+                ? createBooleanQuery(fieldName, text, operator)
+                : query;
     }
 
     /** Returns whether the last token of the analyzed text may be incomplete, because nothing follows it. */
@@ -85,8 +103,10 @@ final class TextAnalysis extends QueryBuilder {
     protected @Nullable Query newGraphSynonymQuery(Iterator<Query> queries) {
         List<Query> paths = new ArrayList<>();
         queries.forEachRemaining(paths::add);
-        paths.removeIf(Objects::isNull);
-        return paths.isEmpty() ? null : super.newGraphSynonymQuery(paths.iterator());
+        boolean optional = paths.removeIf(Objects::isNull);
+        return paths.isEmpty() || (optional && omitsOptionalSections)
+                ? null
+                : super.newGraphSynonymQuery(paths.iterator());
     }
 
     /** As in OpenSearch, the last token of a graph may be incomplete whatever follows it. */

@@ -1,0 +1,11 @@
+# 1100. Listed neighbors cost six times an exact scan
+
+**Found by** an independent model tester of the fixes of searches, on real processes.
+
+**How it showed.** With 12 shards, `k: 800` and 24 inner searches, a response took 5.8 s of CPU time, against 0.9 s for an exact scan. No release had it.
+
+**Cause.** After the fix of [885](885-knn-subsearches-mix-replicas.md), each shard looked up the ids of all shards, in each of its segments.
+
+**Fix.** A shard looks up only the ids in its hash range. Each sub-search still carries and parses the whole list.
+
+**Test.** The tester's script compares CPU times, which no Java test can do without depending on timing. `NeighborConsistencyTest` and `VectorSearchTest` check the results.
