@@ -42,8 +42,7 @@ final class ReseedCommand implements Callable<Integer> {
 
     @Option(
             names = "--before-load",
-            description =
-                    "Begins during a write hold. The regions then serve the backup's documents until the exports are loaded.")
+            description = "Begins during a write hold. The regions then answer reads with 503 until the hold ends.")
     boolean beforeLoad;
 
     @Override

@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  * <p>An index returns 503 once the point has passed one of its shards, so the point passes a shard only to keep another index fresh.
  * It therefore waits for every shard that is
  * about to reach it. During a catch-up no index is fresh, and a shard that is passed could not answer until the end, so the
- * point then waits for every shard that is neither lost nor passed already. The models {@code point_advance}, {@code placement} and {@code deletion_tick} check this.
+ * point then waits for every shard that is neither lost nor passed already. The models {@code point_advance}, {@code placement},
+ * {@code held_reads} and {@code deletion_tick} check this.
  */
 final class CandidateSelector {
     /** What one shard says of one tick. An index has the last vote, in this order, that any of its shards has. */
@@ -127,6 +128,9 @@ final class CandidateSelector {
         if (catalog == null) {
             return Vote.ABSTAINS;
         }
+        if (keepsPointDuringHold(catalog)) {
+            return Vote.BLOCKS;
+        }
         // A cutover that the register has passed was complete when it was proposed, and cannot be taken back.
         Optional<Catalog> pointCatalog = Optional.ofNullable(catalogs.getOrDefault(
                 (tick.seqNo() < registerTick.seqNo() ? point : registerTick).catalogSeqNo(),
@@ -167,6 +171,18 @@ final class CandidateSelector {
                 .filter(index -> liveReplicas.keySet().stream().anyMatch(shard -> shard.indexId() == index.id()))
                 .anyMatch(index -> isDeletedAfterCutovers(index, passedCutovers, tick));
         return deletesServedIndex ? Vote.DELETES_INDEX : Vote.ABSTAINS;
+    }
+
+    /**
+     * No document is read at a point within a write hold, so a region that has its own point keeps answering there. Home's region does not,
+     * because its disks may be as old as home's. Nor does a region that a re-seed has superseded.
+     */
+    private boolean keepsPointDuringHold(Catalog catalog) {
+        Catalog served = catalogs.get(registerTick.catalogSeqNo());
+        return catalog.writeHold() != null
+                && !region.equals(catalog.topology().homeRegion())
+                && registerTick.seqNo() > catalog.history().reseedSeqNo()
+                && (served == null || served.writeHold() == null);
     }
 
     /** A restore does not undo the deletion for the replicas of {@code servedIndex}. */

@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
@@ -25,6 +26,8 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CandidateSelectorTest {
     private static final long POINT = 3;
@@ -320,6 +323,25 @@ class CandidateSelectorTest {
 
         report("index-1", createReplica(1, 1, STREAMING, 0, 4));
         assertThat(selectTickNumber(10)).contains(4L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"us, 3, 0, false", "eu, 3, 0, true", "us, 0, 0, true", "us, 3, 199, true", "us, 20, 0, true"})
+    void keepsOnlyTheOwnPointOfARemoteRegionDuringAWriteHold(
+            String homeRegion, long pointNumber, long reseedSeqNo, boolean advances) {
+        point = pointNumber == 0 ? Tick.ZERO : createTick(pointNumber);
+        Catalog served = findCatalog(1).orElseThrow().withTopology(new Topology(homeRegion, List.of()));
+        Catalog released = served.withSeqNo(10 * CUTOVER - 1).withHistory(History.EMPTY.withReseedSeqNo(reseedSeqNo));
+        Map<Long, Catalog> catalogsBySeqNo =
+                new HashMap<>(Map.of(1L, served, released.seqNo(), released.withWriteHold(WriteHold.WITHOUT_BACKUP)));
+        catalogs = seqNo -> Optional.ofNullable(catalogsBySeqNo.get(seqNo));
+        report("index-1", createReplica(1, 0, STREAMING, 0, 21), createReplica(1, 1, STREAMING, 0, 21));
+
+        assertThat(selectTickNumber(21).isPresent()).isEqualTo(advances);
+        assertThat(createSelector().acceptsProposal(createTick(21))).isEqualTo(advances);
+
+        catalogsBySeqNo.put(released.seqNo(), released);
+        assertThat(selectTickNumber(21)).contains(21L);
     }
 
     private void reportOtherIndex(long... tickNumbers) {

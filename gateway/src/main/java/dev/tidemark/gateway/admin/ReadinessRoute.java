@@ -55,8 +55,9 @@ final class ReadinessRoute {
                 || context.getTopology().getState(nodeName) == NodeState.DRAINED) {
             return CompletableFuture.completedFuture(false);
         }
-        return waiter.limitProbe(
-                waiter.fetchReadPoint().handle((point, failure) -> failure == null && checkRecovery(point, status)));
+        return waiter.limitProbe(waiter.fetchReadPoint()
+                .handle((point, failure) ->
+                        failure == null && point.catalog().writeHold() == null && checkRecovery(point, status)));
     }
 
     /** A rolling restart continues once this holds. In a stale region, log nodes and relays may be unable to recover. */

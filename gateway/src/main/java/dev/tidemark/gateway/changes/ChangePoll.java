@@ -41,7 +41,7 @@ final class ChangePoll {
 
     private void readPage(@Nullable ChangeCursor cursor) {
         awaitStep(
-                feed.reader().read(demand, session -> {
+                feed.reader().readDocuments(demand, session -> {
                     if (!session.getCatalog().supports(ClusterVersion.V0_4)) {
                         throw ApiException.illegalArgument("[_changes] needs cluster version "
                                 + ClusterVersion.V0_4.getLabel() + "; upgrade every node");

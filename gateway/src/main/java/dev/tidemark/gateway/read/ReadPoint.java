@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReadPoint(
         String region, Tick tick, Catalog catalog, @Nullable Long lagMs, boolean stale, boolean preview) {
+    public static final String WRITE_HOLD_REASON =
+            "this region lacks the writes that home has lost, and answers no read until home's write hold ends; run 'tidemark recover'";
+
     public ReadPoint(String region, Tick tick, Catalog catalog, @Nullable Long lagMs, boolean stale) {
         this(region, tick, catalog, lagMs, stale, false);
     }

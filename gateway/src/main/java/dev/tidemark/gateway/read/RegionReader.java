@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.read;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.protocol.shard.ShardGetRequest;
@@ -19,6 +20,19 @@ public interface RegionReader {
      */
     <T> CompletableFuture<ReadResult<T>> read(
             FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation);
+
+    /**
+     * As {@link #read}, for an operation that returns documents or values of them. Its result is status 503 at a point within a write
+     * hold, which lacks writes that this region may have served. {@code models/held_reads.pml} checks this.
+     */
+    default <T> CompletableFuture<ReadResult<T>> readDocuments(
+            FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation) {
+        return read(
+                demand,
+                session -> session.getCatalog().writeHold() == null
+                        ? operation.apply(session)
+                        : CompletableFuture.failedFuture(ApiException.unavailable(ReadPoint.WRITE_HOLD_REASON)));
+    }
 
     /** Returns whether every shard of {@code indexName}, or of all indexes if that is null, answers one lookup without ids. An index that does not exist has no shards. */
     default CompletableFuture<Boolean> probeShards(@Nullable String indexName) {

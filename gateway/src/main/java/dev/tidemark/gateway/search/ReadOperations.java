@@ -441,7 +441,7 @@ public final class ReadOperations {
         }
         Duration timeout = computeLongestTimeout(read.searches());
         Executor stepExecutor = executor.equals(workers) ? task.getWorkers() : executor;
-        CompletableFuture<ReadResult<ResponseWriter>> result = regionReader.read(demand, session -> {
+        CompletableFuture<ReadResult<ResponseWriter>> result = regionReader.readDocuments(demand, session -> {
             task.startAttempt(timeout);
             return CompletableFuture.completedFuture(session)
                     .thenComposeAsync(_ -> read.attempt().apply(task, session), stepExecutor);

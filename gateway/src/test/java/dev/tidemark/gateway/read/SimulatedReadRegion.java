@@ -16,6 +16,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -46,6 +47,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The real read path of some gateways, between simulated relays and index nodes. */
 final class SimulatedReadRegion {
@@ -235,6 +237,12 @@ final class SimulatedReadRegion {
                 1, History.EMPTY.appendEpoch(EPOCH_ID + 1, 1), catalog.topology(), List.of(), Settings.DEFAULTS);
         point = new Tick(1, 1, 1);
         return catalog;
+    }
+
+    /** Moves the point to a new catalog with {@code hold}. */
+    void setWriteHold(@Nullable WriteHold hold) {
+        catalog = catalog.withSeqNo(point.seqNo() + 1).withWriteHold(hold);
+        point = new Tick(catalog.seqNo() + 1, point.number() + 1, catalog.seqNo());
     }
 
     private void startRelay(String name) {
