@@ -14,4 +14,11 @@
 
 **Cost.** Writes resume before the backfill instead of after it. So until a region has switched, it stays stale, and `refresh` there gets 504.
 
-**Not covered.** The backup's documents still show after `reseed --before-load`, which an export with another layout needs, because no rebuild can finish before the re-seed. So they do after a re-seed through a gateway of 0.3.0, or one without a hold that precedes the load.
+## After `reseed --before-load`
+
+An independent model tester of the operator's tools showed on real processes that this option, which the manual prescribed for a rebuilt index, served deleted documents and a hidden field until the load.
+Since [897](897-replaced-home-serves-backup.md), a re-seeded region answers 503 until the hold ends, whichever gateway began the re-seed. `recover` now repeats a rebuild, so the manual no longer needs the option.
+
+**Tests.** Those of 897. The IT now demands 503 and `red` after that re-seed, where it had waited for `green`.
+
+**The limit.** `resume-writes --skip-exports` and `restore --skip-exports` discard the later writes on purpose, so a re-seed after them serves the backup.

@@ -23,3 +23,13 @@ The rule now applies only until the joining relay has voted, and a relay clears 
 
 A further independent model read this change, and found no fault: the mark is stored only with a register that has reached its floor, and is cleared in the same write as the new voting set, or an earlier one.
 It added `HomeFloorTest.resumesWithoutHomeAfterAPowerLossOnceTheJoiningRelayHasVoted` and `ignoresTheVotesOfAJoiningRelayFromItsEarlierMembership`, and `POWER_LOSS`, `NO_MARK` and `NO_MARK_RESET` in the model.
+
+## A leaf relay kept `--force-recovery`
+
+**Found by** an independent model tester of storage and recovery, on real processes. A log node that was also a leaf relay had started with the option. Much later it replaced a voter during a partition, and both sides answered, one at a lower watermark.
+
+**Cause.** Only a merge used up the override, and a leaf relay never merges. At its promotion it fenced one peer in place of two.
+
+**Fix.** The override applies only to a vote that home had granted at the first position which it reports to this process (`RegisterRecovery.isOverrideAvailable`). The documented use, a restart of the relay that is taking over, still works.
+
+**Test.** `RelayReplacementTest.appliesTheOverrideToNoVoteThatTheRelayGetsAfterItsStart`. No model covers the override. **Cost.** None.

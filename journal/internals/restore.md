@@ -19,7 +19,7 @@ Passing and ending the hold need the role `admin`. It has no timeout, and outlas
 | where | what it shows |
 | --- | --- |
 | `status`, `GET /_replication` | `write_hold`, with the indexes that are `loaded` and, after the first load, those that are `pending`. `GET /_replication` also has `reseed_deferred`. |
-| `GET /_cluster/health` | One of the `warnings`, in a region that follows home. The status can be `green`. |
+| `GET /_cluster/health` | One of the `warnings`, in a region that follows home. The status is then `red`, and reads of documents get 503. |
 | The leader | A warning in the log, and `tidemark_home_write_hold` |
 
 Upgrade all log nodes before a restore: a leader of release 0.3.0 drops the hold. A gateway of that release passes on the refusals and the rows, but cannot end the
@@ -105,7 +105,7 @@ all regions have switched. If some stay unreachable for 30 s, it exits with 1; t
 needs a restart.
 
 During a [write hold](../../docs/backup.md#the-write-hold) the command returns at once. The re-seed then begins with the `load` or `resume-writes` that ends the hold, so no
-region revives a document that an export deletes. With `--before-load`, or through a gateway of release 0.3.0, it begins now, and the regions serve the backup's documents until the load.
+region revives a document that an export deletes. With `--before-load`, or through a gateway of release 0.3.0, it begins now, and the regions answer reads with 503 until the hold ends.
 
 Home appends one catalog that gives every index a new generation. Each region backfills it while it answers from its old
 state, labelled stale, and switches all indexes in one step of its read point. This applies to every region, also one that

@@ -177,7 +177,7 @@ final class RegisterRecovery {
 
     /** The override asserts that this disk is current. One that is evidently not still needs the bound from home. */
     void maybeForceRecovery(String unresponsivePeer, List<RegisterValue> values) {
-        if (!overrideAvailable || values.size() < 2) {
+        if (!isOverrideAvailable() || values.size() < 2) {
             return;
         }
         LOG.warn("recovery of the read point is forced without an answer from relay [{}]", unresponsivePeer);
@@ -186,6 +186,15 @@ final class RegisterRecovery {
         if (!isJoining() && !values.getFirst().empty()) {
             lowerMinReadSeqNo(getRegisterSeqNo());
         }
+    }
+
+    /** The operator has judged the state at the start of this process, so the override covers no vote that home grants later. */
+    private boolean isOverrideAvailable() {
+        return overrideAvailable
+                && getVotingSet()
+                        .findVoter(localNode)
+                        .filter(voter -> voter.joinVersion() <= firstHomeSeqNo)
+                        .isPresent();
     }
 
     /**

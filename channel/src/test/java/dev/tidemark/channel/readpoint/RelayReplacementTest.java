@@ -140,6 +140,20 @@ class RelayReplacementTest {
     }
 
     @Test
+    void appliesTheOverrideToNoVoteThatTheRelayGetsAfterItsStart() {
+        startRegion(2);
+        restartRelay("relay-4", disks.get("relay-4"), FORCED);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        region.network.getProcess("relay-1").kill();
+        region.network.getProcess("relay-2").kill();
+        region.replaceRelay("relay-1", "relay-4");
+        region.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(countReads(Duration.ofSeconds(5))).isZero();
+        assertThat(region.getVotingSet().joiningRelay()).isEqualTo("relay-4");
+    }
+
+    @Test
     void resumesReadsInACutOffRegionWhenForcedOnADiskThatIsNotEmpty() {
         startRegion(3);
         SimulatedDisk currentDisk = disks.get("relay-2");
