@@ -6,6 +6,8 @@
 
 **Cause.** After the fix of [885](885-knn-subsearches-mix-replicas.md), each shard looked up the ids of all shards, in each of its segments.
 
-**Fix.** A shard looks up only the ids in its hash range. Each sub-search still carries and parses the whole list.
+**Fix.** The list is one binary text, and a shard decodes and looks up only the ids in its hash range.
+
+**Wrong guess.** Restricting the lookups alone left 6.1 s. Most of the time went to writing and parsing a JSON object of 9,600 properties in each sub-search.
 
 **Test.** The tester's script compares CPU times, which no Java test can do without depending on timing. `NeighborConsistencyTest` and `VectorSearchTest` check the results.

@@ -7,9 +7,12 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.query.dsl.ListedNeighbors;
 import dev.tidemark.query.dsl.NeighborRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
@@ -79,9 +82,11 @@ final class NeighborClauses {
                 .put("track_total_hits", false)
                 .set("query", createQuery(QUERY_TYPE, createQuery(clause.fieldName(), unboosted)));
         return searches.executeTransientSearch(search, new AtomicLong()).thenAccept(response -> {
-            ObjectNode scoresById = clause.parameters().putObject(NeighborRequest.NEIGHBORS_KEY);
+            Map<String, Float> scoresById = new HashMap<>();
             response.at("/hits/hits")
-                    .forEach(hit -> scoresById.set(hit.get("_id").asString(), hit.get("_score")));
+                    .forEach(hit -> scoresById.put(
+                            hit.get("_id").asString(), (float) hit.get("_score").asDouble()));
+            clause.parameters().put(NeighborRequest.NEIGHBORS_KEY, ListedNeighbors.encodeNeighbors(scoresById));
         });
     }
 

@@ -27,7 +27,7 @@ public record NeighborRequest(VectorMapping field, float[] vector, int neighborC
     /** The parameter by which a gateway demands the nearest documents, without approximation. */
     public static final String EXACT_KEY = "_exact";
 
-    /** The parameter in which a gateway lists the scores of the neighbors by id. */
+    /** The parameter in which a gateway lists the neighbors, as {@link ListedNeighbors} encodes them. */
     public static final String NEIGHBORS_KEY = "_neighbors";
 
     private static final int MAX_NEIGHBOR_COUNT = 10_000;
@@ -49,7 +49,7 @@ public record NeighborRequest(VectorMapping field, float[] vector, int neighborC
         int searchEffort = method.getInt("ef_search", DEFAULT_SEARCH_EFFORT, 1, MAX_NEIGHBOR_COUNT);
         method.rejectUnreadKeys();
         boolean exact = parameters.getBoolean(EXACT_KEY, false);
-        JsonNode neighbors = parameters.findNode(NEIGHBORS_KEY);
+        String neighbors = parameters.findString(NEIGHBORS_KEY);
         parameters.rejectUnreadKeys();
         parameters.getNode("k");
         int neighborCount = parameters.getInt("k", 1, 1, MAX_NEIGHBOR_COUNT);

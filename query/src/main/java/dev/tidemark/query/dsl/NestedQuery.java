@@ -90,7 +90,8 @@ public final class NestedQuery extends Query {
             private DocumentScorer createScorer(LeafReaderContext leaf) {
                 return new DocumentScorer(
                         DocIdSetIterator.all(leaf.reader().maxDoc()),
-                        shard.getObjectReaders().getReader(leaf.reader(), nested.getPath()),
+                        shard.getObjectReaders()
+                                .getReader(leaf.reader(), shard.getSegmentKey(leaf.reader()), nested.getPath()),
                         objectScorer,
                         compiler,
                         usedAggregate);

@@ -4,6 +4,7 @@ import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.IndexReaderContext;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -41,6 +42,11 @@ public abstract class ShardSearcher extends IndexSearcher {
 
     /** Returns the default pivot of a {@code rank_feature} field, from the live documents. */
     public abstract float computeFeaturePivot(String fieldName) throws IOException;
+
+    /** Returns the same object for all readers that this searcher creates of one state of a segment. */
+    protected Object getSegmentKey(LeafReader segment) {
+        return segment;
+    }
 
     /** Returns a range that has the hashes of all ids of the shard. */
     public HashRange getHashRange() {

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +15,13 @@ import org.jspecify.annotations.Nullable;
  * segment's largest value, so a reader lives only as long as its scorers. Not thread-safe.
  */
 final class SharedObjectReaders {
-    private record Key(LeafReader segment, String path) {}
+    private record Key(Object segmentKey, String path) {}
 
     private final Map<Key, WeakReference<ObjectReader>> readers = new HashMap<>();
 
-    ObjectReader getReader(LeafReader segment, String path) {
-        Key key = new Key(FilterLeafReader.unwrap(segment), path);
+    /** {@code segmentKey} is the result of {@link ShardSearcher#getSegmentKey}. */
+    ObjectReader getReader(LeafReader segment, Object segmentKey, String path) {
+        Key key = new Key(segmentKey, path);
         WeakReference<ObjectReader> reference = readers.get(key);
         ObjectReader reader = reference == null ? null : reference.get();
         if (reader == null) {

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.cache;
 import dev.tidemark.query.dsl.InterruptibleTerms;
 import java.io.IOException;
 import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Terms;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,10 @@ final class CachedReader extends FilterLeafReader {
         super(segment.getReader());
 
         this.deadlineCheck = deadlineCheck;
+    }
+
+    LeafReader getStateReader() {
+        return in;
     }
 
     @Override

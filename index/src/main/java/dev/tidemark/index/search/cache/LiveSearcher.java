@@ -152,6 +152,11 @@ public class LiveSearcher extends ShardSearcher {
         return count;
     }
 
+    @Override
+    protected Object getSegmentKey(LeafReader segment) {
+        return segment instanceof CachedReader cached ? cached.getStateReader() : segment;
+    }
+
     public List<CachedSegment> getSegments() {
         return shard.getSegments();
     }
