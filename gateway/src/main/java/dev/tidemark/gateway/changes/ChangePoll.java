@@ -22,12 +22,14 @@ final class ChangePoll {
     private final ChangeQuery query;
     private final FreshnessDemand demand;
     private final long deadlineNanos;
+    private final PageReservation reservation;
     private final CompletableFuture<RestResponse> response = new CompletableFuture<>();
     private volatile CompletableFuture<?> currentStep = CompletableFuture.allOf();
 
     ChangePoll(ChangeFeed feed, RestRequest request) {
         this.feed = feed;
         this.request = request;
+        reservation = new PageReservation(request::reserveMemory);
         query = ChangeQuery.parseQuery(request);
         demand = feed.protocol().parseDemand(request);
         deadlineNanos = feed.context().loop().getNanoTime() + query.waitTime().toNanos();
@@ -46,7 +48,8 @@ final class ChangePoll {
                         throw ApiException.illegalArgument("[_changes] needs cluster version "
                                 + ClusterVersion.V0_4.getLabel() + "; upgrade every node");
                     }
-                    return new ChangePage(feed, query, cursor, session, request::reserveMemory).collectChanges(session);
+                    return new ChangePage(feed, query, cursor, session, reservation.beginPage())
+                            .collectChanges(session);
                 }),
                 this::handleResult);
     }
