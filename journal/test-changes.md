@@ -864,3 +864,8 @@ These follow [the table](external-versions.md#the-rules-as-one-table) and [969](
 | The audit's `Workload` | On a cluster of 0.4, which may be upgraded meanwhile, it sends only sparse external versions, and no versioned delete under `allow_recreate`. On 0.5 it is unchanged. |
 | `ApiContractIT` | After a versioned delete, the 410 names that version. The former hints are checked on an id that was deleted without one. |
 | `DeleteByQueryTest`, `DeleteByQueryConditionTest` | Three cases expect 409 with the counts and the former 401, 412 or 504 as its cause. Their numbers of deleted documents are unchanged. |
+
+## The bound on a segment's update files
+**Change.** `SegmentSuccessorTest.compactionBoundsTheTablesOfASegment` failed once on a loaded machine. It allows four files, as the bound for one segment, but it loaded its documents on
+several threads, each of which writes a segment: an added assertion found two in three of three runs. It now loads on one thread, and asserts that there is one segment. The bound, the
+seed and the updates are unchanged.

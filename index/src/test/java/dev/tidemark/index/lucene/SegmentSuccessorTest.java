@@ -113,9 +113,12 @@ class SegmentSuccessorTest extends UpdatedShardFixture {
         int documentCount = 5000;
         try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
             for (int i = 0; i < documentCount; i++) {
-                writer.applyRecord(model.createPut("id-" + i), ShardWriter.Mode.BACKFILL_ABSENT);
+                writer.applyRecord(model.createPut("id-" + i), ShardWriter.Mode.BACKFILL);
             }
             assertCurrentDocuments(writer);
+            try (LuceneSnapshot snapshot = (LuceneSnapshot) writer.openSnapshot()) {
+                assertThat(snapshot.getLeaves()).hasSize(1);
+            }
             writer.setBufferBytes(SMALL_BUFFER_BYTES);
             Random random = new Random(1);
             for (int tick = 0; tick < 300; tick++) {
