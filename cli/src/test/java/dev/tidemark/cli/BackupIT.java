@@ -213,11 +213,16 @@ class BackupIT {
         assertThat(readView(REMOTE, "offers").seqNosById()).isEmpty();
         if (reseedsBeforeLastLoad) {
             runCommand(0, "reseed", "--url", getUrl(), "--discard-region-data", "--before-load");
-            processes.awaitGreen(TestCluster.TIMEOUT);
-            assertThat(cluster.execute(REMOTE, "GET", "/_cluster/health", "")
-                            .required("warnings")
-                            .toString())
-                    .contains("holds writes");
+            for (String region : cluster.listRegions()) {
+                assertThat(send(region, "GET", "/offers/_doc/sold", "").describe())
+                        .contains("503", "write hold");
+                assertThat(send(region, "GET", "/_ready", "").status()).isEqualTo(503);
+            }
+            JsonNode health = waitFor("the warning about the hold")
+                    .until(
+                            () -> cluster.execute(REMOTE, "GET", "/_cluster/health", ""),
+                            response -> response.required("warnings").toString().contains("holds writes"));
+            assertThat(health.required("status").asString()).isEqualTo("red");
             checkWritesHeld();
         }
 

@@ -155,8 +155,9 @@ public final class HealthRoutes {
         }
         Status level = problems.isEmpty() ? Status.GREEN : Status.YELLOW;
         List<String> warnings = new ArrayList<>(placement.listWarnings());
-        // The hold affects no read, and an operator may wait for green before the load that ends it.
         if (point.catalog().writeHold() != null) {
+            level = Status.RED;
+            problems.add(ReadPoint.WRITE_HOLD_REASON);
             warnings.add(WriteHold.DESCRIPTION);
         }
         return new Health(

@@ -115,7 +115,7 @@ public final class RegionReadExecutor implements RegionReader {
     /** Returns the point of {@code session} with its freshness at this moment. */
     ReadPoint describePoint(ScatterSession session) {
         Tick tick = session.point().tick();
-        Long lagMs = hasHistoryMismatch(tick)
+        Long lagMs = hasHistoryMismatch(tick) || session.catalog().writeHold() != null
                 ? null
                 : session.point().findLagMs(context.loop().getNanoTime());
         return new ReadPoint(

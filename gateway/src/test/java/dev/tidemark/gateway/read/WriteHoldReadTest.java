@@ -17,6 +17,8 @@ class WriteHoldReadTest {
         region.setWriteHold(WriteHold.WITHOUT_BACKUP);
         assertThat(readDocuments()).isInstanceOfSatisfying(ReadResult.Failure.class, failure -> {
             assertThat(failure.error().getStatus()).isEqualTo(503);
+            assertThat(failure.point().lagMs()).isNull();
+            assertThat(failure.point().stale()).isTrue();
         });
 
         region.setWriteHold(null);
