@@ -818,7 +818,7 @@ The other changed tests only gained cases or assertions, or follow a new name or
 | `security_rebuild_error_quotes_excluded_field.py` | Likewise: its rebuild maps a hidden field, and now confirms that. The check is unchanged. |
 
 ## The comparison of `rescore` with OpenSearch
-**Change.** If a generated search has the `score_mode` `avg`, which can lower scores, its first window is 50, so that it covers every generated page. Beyond the window, OpenSearch
+**Change.** If a generated search has the `score_mode` `avg`, which can lower scores, and no window covers its page, the first window becomes 50. (My first version also overwrote windows that did, which a second reader found less strict.) Beyond the window, OpenSearch
 has [bug 888](bugs/888-rescore-pages-repeat-hits.md). `RankingTest` checks that case against the promise. The random draws are unchanged.
 
 ## Partial updates and scripts in 0.5.0

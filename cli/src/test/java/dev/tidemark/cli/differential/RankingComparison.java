@@ -177,7 +177,10 @@ public final class RankingComparison {
         // Where a lowered hit meets one beyond the window, the pages of OpenSearch repeat hits. RankingTest covers that
         // case.
         JsonNode rescores = search.get("rescore");
-        if (rescores.findValuesAsString("score_mode").contains("avg")) {
+        int pageEnd = search.path("from").asInt(0) + search.path("size").asInt(0);
+        if (rescores.findValuesAsString("score_mode").contains("avg")
+                && rescores.valueStream()
+                        .allMatch(rescore -> rescore.path("window_size").asInt(10) < pageEnd)) {
             ((ObjectNode) rescores.get(0)).put("window_size", 50);
         }
         return search;
