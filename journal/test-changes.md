@@ -869,3 +869,7 @@ These follow [the table](external-versions.md#the-rules-as-one-table) and [969](
 **Change.** `SegmentSuccessorTest.compactionBoundsTheTablesOfASegment` failed once on a loaded machine. It allows four files, as the bound for one segment, but it loaded its documents on
 several threads, each of which writes a segment: an added assertion found two in three of three runs. It now loads on one thread, and asserts that there is one segment. The bound, the
 seed and the updates are unchanged.
+
+## The expected failure of an empty replica after a jump of positions
+**Change.** Seed 2 of `RestartedReplicaTest.emptyReplicaOnASlowDiskIsLateAfterAJumpOfPositions` stopped failing when other fixes changed the simulation's runs. The bug remains: it
+showed in 9 of 12 seeds. The test now runs seeds 2, 6, 10 and 14, requires the bug in at least one, and allows no other failure.

@@ -1,7 +1,7 @@
 package dev.tidemark.rig.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.config.Role;
@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -51,15 +52,25 @@ class RestartedReplicaTest {
     /** An expected failure. After a jump of positions, an empty replica copies a peer's files although a replay is faster. */
     @Test
     void emptyReplicaOnASlowDiskIsLateAfterAJumpOfPositions() {
+        List<Throwable> failures = LongStream.of(2, 6, 10, 14)
+                .mapToObj(seed -> catchThrowable(() -> new RestartedReplicaTest().restartAfterAJump(seed)))
+                .filter(Objects::nonNull)
+                .toList();
+
+        assertThat(failures)
+                .isNotEmpty()
+                .allSatisfy(failure -> assertThat(failure)
+                        .isInstanceOf(AssertionError.class)
+                        .hasMessageContaining("the restarted node is current"));
+    }
+
+    private void restartAfterAJump(long seed) {
         SizedRegion region = new SizedRegion(4, 1, 4, 2);
-        cluster = region.startCluster(
-                region.createCluster(2, Defect.NONE, Map.of("search.batch_interval", "0ms", "log.first_seq_no", "1")));
+        cluster = region.startCluster(region.createCluster(
+                seed, Defect.NONE, Map.of("search.batch_interval", "0ms", "log.first_seq_no", "1")));
         new Workload(cluster).startClients();
         cluster.getSimulation().runFor(Duration.ofSeconds(3));
-
-        assertThatThrownBy(() -> assertRestartIsHarmless(2))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("the restarted node is current");
+        assertRestartIsHarmless(seed);
     }
 
     private void assertRestartIsHarmless(long seed) {
