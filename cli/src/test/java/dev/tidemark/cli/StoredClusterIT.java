@@ -49,6 +49,7 @@ class StoredClusterIT {
                 "stored-cluster-0.3.0.zip",
                 "stored-cluster-0.3.0-2.zip",
                 "stored-cluster-4.zip",
+                "stored-cluster-0.4.0.zip",
                 StoredCluster.CURRENT_ARCHIVE
             })
     void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
@@ -62,7 +63,7 @@ class StoredClusterIT {
             if (StoredCluster.VERSION_4_ARCHIVES.contains(archiveName)) {
                 checkExternalVersion(cluster, StoredCluster.VERSIONED_INDEX);
             }
-            if (archiveName.equals(StoredCluster.CURRENT_ARCHIVE)) {
+            if (StoredCluster.PRODUCT_ARCHIVES.contains(archiveName)) {
                 checkProducts(cluster);
             }
             checkBackup(cluster.getProcesses());
@@ -80,7 +81,13 @@ class StoredClusterIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"stored-cluster-0.3.0-2.zip", "stored-cluster-4.zip", StoredCluster.CURRENT_ARCHIVE})
+    @ValueSource(
+            strings = {
+                "stored-cluster-0.3.0-2.zip",
+                "stored-cluster-4.zip",
+                "stored-cluster-0.4.0.zip",
+                StoredCluster.CURRENT_ARCHIVE
+            })
     void readsTheComponentsThatRaisedNoFormatVersion(String archiveName) throws IOException {
         Path directory = extractArchive(archiveName);
         Catalog catalog = Backup.openBackup(directory.resolve(StoredCluster.TWO_REGION_BACKUP_DIRECTORY))
