@@ -1,6 +1,6 @@
 # 288. An update with another spelling of a path kept the old value
 
-**Found by** an independent model tester.
+**Found by** an independent model tester. **Open for [unmapped paths](#unmapped-paths).**
 
 **How it showed.** `{"sale":{"state":"open"}}`, updated with `{"sale.state":"sold"}`, still matched `open`. So did the reverse, and `{"sale":null}` did not clear `{"sale.state":"open"}`.
 
@@ -33,18 +33,26 @@ replaces, and move each new value to the stored key. [The rules](../../docs/writ
 
 **How it showed.** `{"sale":null}` got 200 and kept `"sale.state"`, which searches matched through a template's copy, or after a rebuild. In a replay, `{"sale.buyer":"anna"}` landed beside the stored null, and the replayed null did not clear it.
 
-**Fix.** `UnmappedPrefixes` keeps an update from guessing. A null or an array without scalars gets 400 if a stored value would remain under a longer key. The keys count as independent if the patch has both, if the shorter one
-has a scalar or is already cleared, or if the dot is between two digits, as in the manual's example. Conversely, a top-level dotted key moves into a stored null at its prefix, and a dotted key within an object gets 400 there.
+**Fix.** `UnmappedPrefixes` keeps an update from guessing. A null or an empty array gets 400 if a stored value would remain under a longer key. The keys count as independent if the patch has both, if the shorter one
+has a scalar or is already cleared, or if the dot is between two digits, as in the manual's example.
+
+**Undone.** A first version did more, and a tester found three regressions in it. It moved a dotted key into a stored null ([1111](1111-dotted-key-moved-into-null.md)), refused an array of objects unless it equalled the stored one
+([1110](1110-cleared-path-error-confirms-hidden-value.md)), and refused an object in a script ([1112](1112-object-assignment-refused.md)).
 
 **Rejected.**
 
 - Counting a path that a template copies as mapped. Most templates copy every path, so 341 would return.
 - A 400 for every dotted key beside a stored null. Setting `sale.buyer` after `sale` was cleared is plain use, and in a replay the 400 would drop the update's other fields.
-- Moving every dotted key into the null. `example.com.au` would become a member of `example.com`, and the next value of that would erase it.
+- Moving a dotted key into the null. The next value of the shorter key erases it.
+- Removing the stored null when a dotted key arrives. That changes a field that the update does not name, and a later mapping may give it a `null_value`.
+- A 400 for a null that is already stored. A replay of `{"state":"sold","weight":null}` beside `"weight.unit"` would then lose `sold`.
 
-**Cost.** Two kinds of update that got 200 now get 400, with the remedy in the reason.
+**Cost.** One kind of update that got 200 now gets 400, with the remedy in the reason.
 
-**Tests.** `DottedPathResolverTest.refusesToPutAClearedPathBesideAValueThatMayBeBelowIt`, `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay`, `UpdateShortcutTest`.
+**Tests.** `DottedPathResolverTest.refusesToPutAClearedPathBesideAValueThatMayBeBelowIt`, `UpdateShortcutTest`. Expected to fail: `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay`, and the rule of
+`UpdateShortcutTest` for a repeated null.
 
-**What remains.** A document that an earlier release gave both values, or a null beside a longer key, keeps them until those keys are written again: nothing tells them from values that were indexed on purpose.
+**What remains.** As in 0.4.0, an unmapped `"sale.buyer"` stays, with status 200, if `sale` is set to null while it is already null, as in a replay. It also stays if `sale` gets an array that is not empty, if a script assigns an object to it,
+or if the update clears a hidden path. A template's copy or a later rebuild then finds the value. Mapping `sale`, or sending both keys, avoids it.
+A document that an earlier release gave both values keeps them until those keys are written again: nothing tells them from values that were indexed on purpose.
 The property test found that a patch with both a null and an empty object for one path can report `updated` when it is repeated, though no value changes.

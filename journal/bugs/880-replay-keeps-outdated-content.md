@@ -10,5 +10,6 @@
 
 **What remains, and why.** Without versions, the replayed `{state: open}` has the bytes of a new write, so home must save it. The second update could then only be saved in part, or with an invalid point. Refusing it the first time was considered: that would
 withdraw partial points and nested assignments from every client, and no rule can foresee that a later update will leave too few bytes. The client does get the 400, and can send the whole document.
+A third case remains too: a replayed unmapped `"sale.buyer"` lands beside the stored `"sale":null`, and the replayed null [does not clear it](288-update-keeps-other-spelling.md#unmapped-paths). Its fix [lost values](1111-dotted-key-moved-into-null.md), and was undone.
 
-**Tests.** `FeedReplayTest.refusesAReplayOfUpdatesThatDependOnTheStoredSource`. The script `writes_unversioned_replay_keeps_outdated_content` shows the remainder, and is expected to fail.
+**Tests.** `FeedReplayTest.refusesAReplayOfUpdatesThatDependOnTheStoredSource`. The script `writes_unversioned_replay_keeps_outdated_content` and `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay` show the remainder, and are expected to fail.

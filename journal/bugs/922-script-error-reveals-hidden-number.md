@@ -14,4 +14,7 @@
 Unbounded integers would not close that, because a mapped type has a range too, and `limits.max_document_bytes` reveals the length of a result. Only refusing every increment of a hidden field to that role would, which ends hidden counters for
 the programs that have them. That was not built.
 
+The change feed still confirms one guess, as a second tester saw once, by hand: the right guess of a hidden string of 80 bytes appears as `op: update`, and a wrong one as `op: index`. A wrong guess overwrites the value, as it did with `noop`.
+No test shows this yet. By the code, the 400 for [a null at a visible unmapped path](1110-cleared-path-error-confirms-hidden-value.md) also tells that a dotted key continues it, even if that key is hidden.
+
 **Tests.** `ScriptedUpdateTest.failsWithOneErrorWhateverTheHiddenValue` and `confirmsNoGuessOfAHiddenValueByANoop`. `hasOneStatusWhateverTheHiddenValue` shows the remainder, and is expected to fail.

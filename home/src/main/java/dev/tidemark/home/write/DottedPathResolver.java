@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
@@ -35,7 +36,13 @@ final class DottedPathResolver {
     private DottedPathResolver() {}
 
     /** {@code merged} is the result of merging {@code patch} into {@code source} by literal keys. */
-    static byte[] resolvePaths(byte[] merged, byte[] source, byte[] patch, MappedPath rootPath, int maxMemberCount) {
+    static byte[] resolvePaths(
+            byte[] merged,
+            byte[] source,
+            byte[] patch,
+            MappedPath rootPath,
+            int maxMemberCount,
+            BooleanSupplier skipsClearCheck) {
         MergedMember root = MergedMember.createRoot(merged, source, patch, maxMemberCount);
         DottedPathResolver resolver = new DottedPathResolver();
         List<Cursor> cursors = new ArrayList<>();
@@ -45,7 +52,7 @@ final class DottedPathResolver {
             PathGroup group = resolver.pendingGroups.remove();
             resolver.enqueueGroups(group.path(), resolver.resolveGroup(group));
         }
-        resolver.unmappedPrefixes.checkClearedPaths();
+        resolver.unmappedPrefixes.checkClearedPaths(skipsClearCheck);
         ByteArrayBuilder output = new ByteArrayBuilder(merged.length);
         root.writeValue(output);
         return output.toByteArray();
@@ -94,12 +101,8 @@ final class DottedPathResolver {
         }
 
         boolean mapped = group.path().getKind() != MappedPath.Kind.UNMAPPED;
-        if (!mapped && !longerKeys.isEmpty()) {
-            if (!patchValues.isEmpty()) {
-                unmappedPrefixes.recordReplacement(storedValues, patchValues, longerKeys);
-            } else if (patchObjects.isEmpty() && unmappedPrefixes.fillClearedPath(storedValues, longerKeys)) {
-                return List.of();
-            }
+        if (!mapped && !longerKeys.isEmpty() && !patchValues.isEmpty()) {
+            unmappedPrefixes.recordReplacement(storedValues, patchValues, longerKeys);
         }
         List<Cursor> descendants = new ArrayList<>();
         boolean replacesLongerKeys = !patchValues.isEmpty() && mapped;

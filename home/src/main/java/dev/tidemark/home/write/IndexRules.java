@@ -95,7 +95,13 @@ final class IndexRules {
     }
 
     SourceMerger.Merged mergeSource(byte[] source, byte[] patch, int maxMemberCount) {
-        return SourceMerger.mergeSource(source, patch, rootPath, maxMemberCount);
+        return SourceMerger.mergeSource(
+                source, patch, rootPath, maxMemberCount, () -> HiddenValueGuard.clearsHiddenPath(patch, this));
+    }
+
+    /** Merges the null of {@code patch}, which an object will replace, so that no path stays cleared beside a longer key. */
+    SourceMerger.Merged clearBeforeAssignment(byte[] source, byte[] patch, int maxMemberCount) {
+        return SourceMerger.mergeSource(source, patch, rootPath, maxMemberCount, () -> true);
     }
 
     /** Returns the result of {@code edit}, which is that of the body {@code updateBody}. See {@link SourceEdit#applyTo}. */

@@ -1,6 +1,5 @@
 package dev.tidemark.home.write;
 
-import dev.tidemark.core.Json;
 import dev.tidemark.home.write.JsonMembers.Member;
 import java.util.List;
 import java.util.Map;
@@ -27,24 +26,17 @@ final class MergedMember {
     private final @Nullable Member stored;
     private final @Nullable Member patched;
     private final boolean inArray;
-    private final int depth;
     private @Nullable List<MergedMember> children;
     private Member value;
     private boolean removed;
 
     /** {@code stored} and {@code patched} are the members that the same keys select in the old source and in the patch. */
     private MergedMember(
-            Member member,
-            @Nullable Member stored,
-            @Nullable Member patched,
-            boolean inArray,
-            int depth,
-            Budget budget) {
+            Member member, @Nullable Member stored, @Nullable Member patched, boolean inArray, Budget budget) {
         if (--budget.remainingMemberCount < 0) {
             throw new SourceChecks.DeferredException();
         }
         this.budget = budget;
-        this.depth = depth;
         this.member = member;
         this.stored = stored;
         this.patched = patched;
@@ -58,7 +50,6 @@ final class MergedMember {
                 JsonMembers.wrapRoot(source),
                 JsonMembers.wrapRoot(patch),
                 false,
-                0,
                 new Budget(maxMemberCount));
     }
 
@@ -76,10 +67,6 @@ final class MergedMember {
 
     boolean isInArray() {
         return inArray;
-    }
-
-    boolean isTopLevel() {
-        return depth == 1;
     }
 
     /** Returns whether a scalar of the source, other than null, remains at or below this member, which is not in the patch. */
@@ -122,18 +109,13 @@ final class MergedMember {
             Map<String, Member> patchedMembers = indexMembers(patched);
             children = JsonMembers.splitObject(value.json(), value.valueStart()).stream()
                     .map(child -> new MergedMember(
-                            child,
-                            storedMembers.get(child.name()),
-                            patchedMembers.get(child.name()),
-                            inArray,
-                            depth + 1,
-                            budget))
+                            child, storedMembers.get(child.name()), patchedMembers.get(child.name()), inArray, budget))
                     .toList();
         } else if (children == null && isArray()) {
             children = JsonMembers.splitArray(value.json(), value.valueStart()).stream()
                     .map(element -> isInPatch()
-                            ? new MergedMember(element, null, element, true, depth + 1, budget)
-                            : new MergedMember(element, element, null, true, depth + 1, budget))
+                            ? new MergedMember(element, null, element, true, budget)
+                            : new MergedMember(element, element, null, true, budget))
                     .toList();
         }
         return children == null ? List.of() : children;
@@ -154,21 +136,6 @@ final class MergedMember {
         value = origin.value;
         children = null;
         origin.removeMember();
-    }
-
-    /** Replaces this member's value by an object with the values of {@code originsByKey}, and removes those members. */
-    void moveMembersFrom(Map<String, MergedMember> originsByKey) {
-        ByteArrayBuilder object = new ByteArrayBuilder();
-        originsByKey.forEach((key, origin) -> {
-            object.write(object.size() == 0 ? '{' : ',');
-            object.write(Json.MAPPER.writeValueAsBytes(key));
-            object.write(':');
-            origin.value.writeValue(object);
-            origin.removeMember();
-        });
-        object.write('}');
-        value = JsonMembers.wrapRoot(object.toByteArray());
-        children = null;
     }
 
     /** An object that has lost all its members is omitted too. */

@@ -63,7 +63,7 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
             byte[] value = statement.computeLiteral(findMember(result, statement), index);
             if (value[0] == '{') {
                 // An assignment replaces a stored object, into which a partial document would merge.
-                result = index.mergeSource(result, statement.createPatch(NULL_LITERAL), maxMemberCount)
+                result = index.clearBeforeAssignment(result, statement.createPatch(NULL_LITERAL), maxMemberCount)
                         .source();
             }
             result = index.mergeSource(result, statement.createPatch(value), maxMemberCount)

@@ -30,7 +30,7 @@ class ScriptedUpdateTest {
     @BeforeEach
     void createIndex() {
         home.createIndex(INDEX_NAME, """
-                {'mappings':{'_source':{'excludes':['cost']},'properties':{
+                {'mappings':{'_source':{'excludes':['cost','bids.limit','secret']},'properties':{
                   'views':{'type':'long'},'price':{'type':'float'},'state':{'type':'keyword'},'point':{'type':'geo_point'},
                   'stock':{'type':'byte','ignore_malformed':true},
                   'offer':{'type':'nested','properties':{'stock':{'type':'byte','ignore_malformed':true}}},
@@ -54,6 +54,9 @@ class ScriptedUpdateTest {
             {'shop':{'a':1,'b':1}}    | ctx._source.shop.b++                          | {'shop':{'a':1,'b':2}}
             {'shop.b':1}              | ctx._source['shop.b']++                       | {'shop.b':2}
             {'shop':{'a':1},'c':1}    | ctx._source.shop = params.shop                | {'shop':{'b':2},'c':1}
+            {'u':{'a':1},'u.c':1}     | ctx._source.u = params.shop                   | {'u':{'b':2},'u.c':1}
+            {'u':null}                | ctx._source['u.c'] = 1; ctx._source['u.c']++  | {'u':null,'u.c':2}
+            {'u.c':1}                 | ctx._source['u.c'] = null; ctx._source.u = null | {'u.c':null,'u':null}
             {'state':'open'}          | ctx._source.state = 'sold; é'                 | {'state':'sold; é'}
             {'a':1}                   | ctx._source.a = null; ctx._source.b = true    | {'a':null,'b':true}
             {'a':1}                   | ctx._source.a = params['a b']                 | {'a':[1]}
@@ -166,6 +169,36 @@ class ScriptedUpdateTest {
         }
 
         assertThatThrownBy(() -> assertThat(statuses).hasSize(1)).isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'bids':[{'limit':7}],'bids.note':1} | 'bids':[{'limit':7}]   | 'bids':[{'limit':8}]
+            {'secret':{'anna.com':1}}            | 'secret':{'anna':null} | 'secret':{'ben':null}
+            """)
+    void confirmsNoGuessOfAHiddenValueBesideALongerKey(String source, String rightGuess, String wrongGuess) {
+        Set<ApiError> errors = new HashSet<>();
+        for (String guess : List.of(rightGuess, wrongGuess)) {
+            home.write(createIndexWrite("a", source));
+            List<WriteResult> results = home.write(
+                    createUpdate("a", "{'doc':{" + guess + ",'views':'invalid'}}"),
+                    createUpdate("a", "{'doc':{" + guess + "}}"));
+            errors.add(results.getFirst().error());
+            assertThat(results.getLast().outcome()).isEqualTo(Outcome.UPDATED);
+        }
+
+        assertThat(errors).hasSize(1).doesNotContainNull();
+    }
+
+    @Test
+    void refusesANullBesideAVisibleLongerKeyInAnUpdateOfAHiddenField() {
+        home.write(createIndexWrite("a", "{'u.c':1}"));
+
+        assertThat(home.write(createUpdate("a", "{'doc':{'u':null,'cost':7}}"))
+                        .getFirst()
+                        .getHttpStatus())
+                .isEqualTo(400);
+        assertThat(executeScript("ctx._source.u = null").getHttpStatus()).isEqualTo(400);
     }
 
     @Test

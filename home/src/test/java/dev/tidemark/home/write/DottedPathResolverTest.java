@@ -65,9 +65,12 @@ class DottedPathResolverTest {
             {"u":null,"u.s":1}             | {"u.t":2}               | {"u":null,"u.s":1,"u.t":2}     | true
             {"9.5":1}                      | {"9":null}              | {"9.5":1,"9":null}             | true
             {"9":null}                     | {"9.5":1}               | {"9":null,"9.5":1}             | true
-            {"u":null}                     | {"u.s":1,"u.t.v":[2]}   | {"u":{"s":1,"t.v":[2]}}        | true
-            {"u":[],"u.s":null}            | {"u.s":1}               | {"u":{"s":1}}                  | true
-            {"a":{"u":null}}               | {"a.u.s":1}             | {"a":{"u":{"s":1}}}            | true
+            {"u.s":1}                      | {"u":[{"t":2}]}         | {"u.s":1,"u":[{"t":2}]}        | true
+            {"u":null}                     | {"u.s":1,"u.t":[2]}     | {"u":null,"u.s":1,"u.t":[2]}   | true
+            {"u":[],"u.s":null}            | {"u.s":1}               | {"u":[],"u.s":1}               | true
+            {"a":{"u":null}}               | {"a.u.s":1}             | {"a":{"u":null},"a.u.s":1}     | true
+            {"a":{"u":null}}               | {"a":{"u.s":1}}         | {"a":{"u":null,"u.s":1}}       | true
+            {"u.v":null}                   | {"u.v.s":1}             | {"u.v":null,"u.v.s":1}         | true
             # A disabled object
             {"a":{"a":{"s":1}}}            | {"a.a.s":2}             | {"a":{"a":{"s":2}}}            | true
             {"a.a":{"v1.1":1}}             | {"a.a":{"v1":[2]}}      | {"a.a":{"v1.1":1,"v1":[2]}}    | true
@@ -92,12 +95,9 @@ class DottedPathResolverTest {
     @CsvSource(delimiter = '|', textBlock = """
             {"u.s":1}                  | {"u":null}            | cannot clear the unmapped [u]
             {"u.s":1}                  | {"u":[]}              | cannot clear the unmapped [u]
-            {"u.s":1}                  | {"u":[{"t":2}]}       | cannot clear the unmapped [u]
             {"u":{"t":1},"u.s":1}      | {"u":null}            | cannot clear the unmapped [u]
             {"u.s":1,"u.t":1}          | {"u":null,"u.s":null} | cannot clear the unmapped [u]
             {"a":[{"u":1,"u.s":1}]}    | {"a.u":null}          | cannot clear the unmapped [a.u]
-            {"a":{"u":null}}           | {"a":{"u.s":1}}       | cannot set the unmapped [u.s]
-            {"shop.com":null}          | {"shop.com.au":1}     | cannot set the unmapped [shop.com.au]
             """)
     void refusesToPutAClearedPathBesideAValueThatMayBeBelowIt(String source, String patch, String expectedReason) {
         assertThatThrownBy(() -> mergeSource(source, patch)).hasMessageContaining(expectedReason);
@@ -133,9 +133,11 @@ class DottedPathResolverTest {
         expected.addAll(patchEntries);
 
         List<Entry> storedEntries = flattenDocument(source, List.of());
-        List<Entry> filledEntries = storedEntries.stream()
-                .filter(stored ->
-                        stored.isUnmappedPrefix(patchEntries) && stored.value.isEmpty() && !stored.value.isNumber())
+        List<Entry> remainingEntries = flattenDocument(source, patchEntries);
+        List<Entry> clearedPrefixes = patchEntries.stream()
+                .filter(entry -> entry.isCleared() && !MAPPED_PATHS.contains(entry.path))
+                .filter(entry -> listValues(remainingEntries).stream()
+                        .anyMatch(value -> value.startsWith(entry.path + ".") && !value.endsWith("=null")))
                 .toList();
 
         SourceMerger.Merged merged;
@@ -144,19 +146,11 @@ class DottedPathResolverTest {
                     ? mergeSource(" " + source.toPrettyString() + "\n", patch.toPrettyString())
                     : mergeSource(source.toString(), patch.toString());
         } catch (ApiException e) {
-            boolean clearsPrefix = patchEntries.stream()
-                    .anyMatch(entry ->
-                            entry.isUnmappedPrefix(expected) && (entry.value.isNull() || entry.value.isArray()));
             boolean changesPartOfPoint = patchEntries.stream()
                     .anyMatch(entry -> FIELD_PATHS.contains(entry.path)
                             && entry.isMergedObject()
                             && storedEntries.stream().anyMatch(stored -> stored.path.equals(entry.path)));
-            assertThat(
-                            e.getReason().startsWith("cannot clear")
-                                    ? clearsPrefix
-                                    : e.getReason().startsWith("cannot set")
-                                            ? !filledEntries.isEmpty()
-                                            : changesPartOfPoint)
+            assertThat(e.getReason().startsWith("cannot clear") ? !clearedPrefixes.isEmpty() : changesPartOfPoint)
                     .as(source + " + " + patch + ": " + e.getReason())
                     .isTrue();
             Statistics.collect("refused");
@@ -167,10 +161,12 @@ class DottedPathResolverTest {
 
         JsonNode actual = Json.MAPPER.readTree(merged.source());
         String description = source + " + " + patch + " = " + actual;
-        List<String> actualValues = listValues(flattenDocument(actual, List.of()));
-        List<String> missingValues = new ArrayList<>(listValues(expected));
-        assertThat(actualValues).as(description).allMatch(missingValues::remove);
-        assertThat(missingValues).as(description).isSubsetOf(listValues(filledEntries));
+        assertThat(listValues(flattenDocument(actual, List.of())))
+                .as(description)
+                .isEqualTo(listValues(expected));
+        assertThat(clearedPrefixes)
+                .as("not refused: " + description)
+                .allMatch(prefix -> prefix.mayBeIndependent(storedEntries, patchEntries));
         assertThat(merged.changed()).as(description).isEqualTo(!actual.equals(source));
         boolean hasOverlappingEntries = patchEntries.stream()
                 .anyMatch(entry -> patchEntries.stream()
@@ -190,8 +186,16 @@ class DottedPathResolverTest {
             return value.isObject() && !(FIELD_PATHS.contains(path) && value.has("geohash"));
         }
 
-        boolean isUnmappedPrefix(List<Entry> others) {
-            return !MAPPED_PATHS.contains(path) && others.stream().anyMatch(other -> other.path.startsWith(path + "."));
+        boolean isCleared() {
+            return value.isNull() || (value.isArray() && value.isEmpty());
+        }
+
+        /** Returns whether the source has another value than an object at this path, or the patch a further value at or below it. */
+        boolean mayBeIndependent(List<Entry> storedEntries, List<Entry> patchEntries) {
+            return storedEntries.stream().anyMatch(stored -> stored.path.equals(path) && !stored.value.isObject())
+                    || patchEntries.stream()
+                            .anyMatch(other ->
+                                    other.path.equals(path) ? !other.isCleared() : other.path.startsWith(path + "."));
         }
 
         /** The reference rule. This entry is in the patch. */
@@ -263,7 +267,8 @@ class DottedPathResolverTest {
     }
 
     private static SourceMerger.Merged mergeSource(String source, String patch) {
-        return SourceMerger.mergeSource(source.getBytes(UTF_8), patch.getBytes(UTF_8), ROOT_PATH, Integer.MAX_VALUE);
+        return SourceMerger.mergeSource(
+                source.getBytes(UTF_8), patch.getBytes(UTF_8), ROOT_PATH, Integer.MAX_VALUE, () -> false);
     }
 
     private static Schema createSchema(String properties) {

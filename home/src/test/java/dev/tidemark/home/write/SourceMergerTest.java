@@ -37,7 +37,7 @@ class SourceMergerTest {
             """)
     void keepsLiteralsAndOrder(String source, String patch, String expected, boolean changed) {
         SourceMerger.Merged merged = SourceMerger.mergeSource(
-                source.getBytes(UTF_8), patch.getBytes(UTF_8), MappedPath.UNMAPPED, Integer.MAX_VALUE);
+                source.getBytes(UTF_8), patch.getBytes(UTF_8), MappedPath.UNMAPPED, Integer.MAX_VALUE, () -> false);
 
         assertThat(new String(merged.source(), UTF_8)).isEqualTo(expected);
         assertThat(merged.changed()).isEqualTo(changed);
@@ -54,7 +54,8 @@ class SourceMergerTest {
                 (indented ? " " + source.toPrettyString() : source.toString()).getBytes(UTF_8),
                 (indented ? patch.toPrettyString() : patch.toString()).getBytes(UTF_8),
                 MappedPath.UNMAPPED,
-                Integer.MAX_VALUE);
+                Integer.MAX_VALUE,
+                () -> false);
 
         assertThat(Json.MAPPER.readTree(merged.source())).hasToString(expected.toString());
         assertThat(merged.changed()).isEqualTo(!expected.equals(source));
