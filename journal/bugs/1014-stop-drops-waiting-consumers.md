@@ -8,6 +8,8 @@
 
 **Fix.** The gateway ends every wait before it stops its server, so each consumer gets its cursor. It costs nothing.
 
-**Remainder.** By reading, a request for health with `wait_for_status` and a `timeout` above 15 s is still closed.
+**Remainder.** A request for health with `wait_for_status` and a `timeout` above 15 s is still closed.
 
 **Test.** `GatewayRoleTest.answersAWaitingRequestForChangesWhenItStops`.
+
+**Expected failure.** `GatewayRoleTest.answersAWaitingRequestForHealthWhenItStops` shows the remainder.

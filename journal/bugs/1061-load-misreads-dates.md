@@ -11,3 +11,5 @@
 **Remainder.** A JSON number of that size is still taken for epoch milliseconds, because that is the only way to write early 1970 as a number.
 
 **Tests.** `SourceConverterTest.rejectsAJsonStringThatTheServerWouldReadAs1970` and `convertsTheCellsOfEveryType`.
+
+**Expected failure.** `SourceConverterTest.rejectsAJsonNumberThatTheServerWouldReadAs1970` shows the remainder.

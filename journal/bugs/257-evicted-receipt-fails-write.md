@@ -23,3 +23,5 @@ In isolation, on a busy machine, nine snapshots of 2.5 MB took 6 to 35 ms, 20 in
 
 **Rejected.** Looking up resent requests in the rows: they are ordered by position, so each request would scan them. A row for each request adds a write to the store for each single write.
 A snapshot after each 8 MiB took the same 20 ms three times as often.
+
+**Expected failure.** `CommittedReceiptsTest.retainsTheReceiptOfAnUnansweredRequestWhileItsSenderWrites` shows the limit.

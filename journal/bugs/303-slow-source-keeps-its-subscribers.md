@@ -15,3 +15,5 @@
 **Cost.** The log nodes poll each other every 100 ms. A log node that stalls for 0.3 s now loses its streams, and one round trip of records crosses the WAN twice.
 
 **What remains.** A report needs both peers, so a slow node beside a dead one keeps its relays.
+
+**Expected failure.** `SlowNodeTest.boundsTheLagBesideASlowLogNodeAndADeadOne` shows the remainder.

@@ -16,3 +16,5 @@ The node's stream to home's own relay is no evidence, since that relay may use a
 **Cost.** While a relay lags, its log node sends up to 0.4 times the log's rate as padding inside its region.
 
 **What remains.** A node that is slow only towards other regions, or has no other log node or relay in its region, still looks like a slow link. The probes start with cluster version 0.4.
+
+**Expected failure.** `SlowNodeTest.leavesALogNodeThatSendsSlowlyAndIsAloneInItsRegion` shows the remainder for a log node that is alone in its region.

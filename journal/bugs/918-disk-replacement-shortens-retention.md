@@ -17,3 +17,5 @@ Waiting for every relay, as the tester proposed, would hide an expiry for as lon
 **Cost.** Up to `channel.retention_bytes` over the region's network before green; its duration and its effect on lag were not measured. One new request, and two new status components.
 
 **Tests.** `RetainedLogCopyTest` and `RelayLogReadTest`.
+
+**Expected failure.** `RetainedLogCopyTest.logNodesInSeparateRegionsKeepTheirRetainedLog` shows the remainder for a log node that is alone in its region.

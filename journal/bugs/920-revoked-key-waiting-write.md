@@ -15,3 +15,5 @@
 **Cost.** One more key lookup for each transmission, and less coalescing with many keys. Not measured.
 
 **Limit.** Home knows no keys, so a write that waits there is cancelled in a [separate message](1010-abandoned-bulk-revives-deleted.md). A leader that this message does not reach, or a paused one, can still save the write within its `timeout`.
+
+**Expected failure.** `BulkRefusalOrderTest.savesNoWaitingItemOfARevokedKeyAtAnUnreachableLeader` shows the limit at an unreachable leader.

@@ -9,3 +9,5 @@
 **Cost.** Deleting the last line no longer revokes its key, unless a comment replaces it. A copy that pauses exactly at the end of a line still looks like a revocation of the later lines; the manual recommends a rename.
 
 **Test.** `KeyReloadTest.keepsTheKeysWhileACopyHasTruncatedTheirFile`.
+
+**Expected failure.** `KeyReloadTest.keepsTheKeysWhileACopyPausesAtTheEndOfALine` shows the copy that pauses at the end of a line.

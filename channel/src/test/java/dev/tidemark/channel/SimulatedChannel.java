@@ -83,8 +83,15 @@ public final class SimulatedChannel {
     private long minRetainedSeqNo = Long.MAX_VALUE;
 
     public SimulatedChannel(long seed, Map<String, String> settings, int relayCount, String... regions) {
+        this(seed, settings, List.of("home", "home", "home"), relayCount, regions);
+    }
+
+    /** Has one log node for each element of {@code logRegions}, named by that region and its one-based index. */
+    public SimulatedChannel(
+            long seed, Map<String, String> settings, List<String> logRegions, int relayCount, String... regions) {
         List<NodeSpec> nodes = new ArrayList<>();
-        IntStream.rangeClosed(1, 3).forEach(i -> nodes.add(createNode("home", "" + i, Role.LOG)));
+        IntStream.rangeClosed(1, logRegions.size())
+                .forEach(i -> nodes.add(createNode(logRegions.get(i - 1), "" + i, Role.LOG)));
         for (String region : regions) {
             String prefix = region.equals("home") ? "relay-" : "";
             IntStream.rangeClosed(1, relayCount).forEach(i -> nodes.add(createNode(region, prefix + i, Role.RELAY)));

@@ -1,6 +1,8 @@
 package dev.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
@@ -178,6 +180,26 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         connection.close();
         stop.join();
         startGateway();
+    }
+
+    /** An expected failure: the server closes the connection after its drain timeout. Once it passes, keep only the inner assertion. */
+    @Test
+    void answersAWaitingRequestForHealthWhenItStops() throws Exception {
+        connection.sendRequest("GET /_cluster/health?wait_for_status=green&timeout=5m", "");
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> context.metrics()
+                                .get("tidemark.http.inflight.requests")
+                                .gauge()
+                                .value()
+                        == 1);
+        CompletableFuture<Void> stop = CompletableFuture.runAsync(gateway::close, task -> new Thread(task).start());
+
+        Throwable failure = catchThrowable(connection::readResponse);
+        connection.close();
+        stop.join();
+        startGateway();
+
+        assertThatThrownBy(() -> assertThat(failure).isNull()).isInstanceOf(AssertionError.class);
     }
 
     /** The gateway closes a connection after a request without a key. */

@@ -1,6 +1,7 @@
 package dev.tidemark.channel.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.CheckedShard;
 import dev.tidemark.channel.SimulatedChannel;
@@ -42,8 +43,26 @@ class RetainedLogCopyTest {
 
     @Test
     void logNodesKeepTheirRetainedLog() {
+        replaceLogDisksDuringAPartition(channel);
+        assertThat(RELAYS).allMatch(relay -> channel.getLink(relay).gapCount() == 0);
+    }
+
+    /** An expected failure: a log node copies only from its own region. Once it passes, keep only the inner assertion. */
+    @Test
+    void logNodesInSeparateRegionsKeepTheirRetainedLog() {
+        SimulatedChannel distributed = new SimulatedChannel(
+                        1, Map.of("channel.retention_bytes", "1mb"), List.of("home", "us", "asia"), 3, "eu")
+                .startNodes();
+        replaceLogDisksDuringAPartition(distributed);
+
+        assertThatThrownBy(() -> assertThat(RELAYS)
+                        .allMatch(relay -> distributed.getLink(relay).gapCount() == 0))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static void replaceLogDisksDuringAPartition(SimulatedChannel channel) {
         channel.runWrites(SECOND);
-        channel.cutLinks("eu", "home");
+        channel.cutLinks("eu", "home", "us", "asia");
         channel.runWrites(Duration.ofSeconds(10));
         for (String node : channel.topology.listLogNodes()) {
             channel.killNode(node);
@@ -53,7 +72,6 @@ class RetainedLogCopyTest {
         }
         channel.healLinks();
         channel.waitUntil(() -> RELAYS.stream().allMatch(channel::isCurrent), TIMEOUT);
-        assertThat(RELAYS).allMatch(relay -> channel.getLink(relay).gapCount() == 0);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tidemark.channel.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.CheckedShard;
 import dev.tidemark.channel.LagRecorder;
@@ -99,6 +100,39 @@ class SlowNodeTest {
         runWrites(Duration.ofSeconds(15));
 
         assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(1_800));
+    }
+
+    /** An expected failure: a report of a slow node needs both of its peers. Once it passes, keep only the inner assertion. */
+    @Test
+    void boundsTheLagBesideASlowLogNodeAndADeadOne() {
+        channel.killNode("home-3");
+        slowDownNode("home-1", Slowdown.CPU);
+        runWrites(Duration.ofSeconds(15));
+        Duration lag = recorder.pollMaxLag();
+
+        assertThatThrownBy(() -> assertThat(lag).isLessThan(Duration.ofSeconds(3)))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** An expected failure: a log node without a neighbor cannot measure its send rate. Once it passes, keep only the inner assertion. */
+    @Test
+    void leavesALogNodeThatSendsSlowlyAndIsAloneInItsRegion() {
+        SimulatedChannel distributed = new SimulatedChannel(1, Map.of(), List.of("home", "us", "asia"), 3, "eu");
+        distributed.network.setWanDelay(Duration.ofMillis(125));
+        distributed.network.disableHeartbeats();
+        distributed.startNodes();
+        distributed.runWrites(Duration.ofSeconds(11));
+        LagRecorder relayRecorder = new LagRecorder(distributed, () -> distributed.getSyncedSeqNo("eu-1"));
+        relayRecorder.runWrites(Duration.ofSeconds(5), SOURCE_BYTES);
+        assertThat(relayRecorder.pollMaxLag()).isLessThan(Duration.ofSeconds(1));
+        assertThat(distributed.getLink("eu-1").parentNode()).isEqualTo("home-1");
+
+        distributed.network.limitSendRate("home-1", 12);
+        relayRecorder.runWrites(Duration.ofSeconds(15), SOURCE_BYTES);
+        Duration lag = relayRecorder.pollMaxLag();
+
+        assertThatThrownBy(() -> assertThat(lag).isLessThan(Duration.ofSeconds(3)))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

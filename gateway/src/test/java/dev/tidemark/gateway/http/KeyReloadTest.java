@@ -2,6 +2,7 @@ package dev.tidemark.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.protocol.access.Access;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -36,5 +38,26 @@ class KeyReloadTest {
                 .isInstanceOfSatisfying(
                         ApiException.class,
                         error -> assertThat(error.getStatus()).isEqualTo(401));
+    }
+
+    /** An expected failure: a partial copy revokes the keys of the missing lines. Once it passes, keep only the inner assertion. */
+    @Test
+    void keepsTheKeysWhileACopyPausesAtTheEndOfALine(@TempDir Path directory) throws IOException {
+        String firstLine = ApiKeys.formatLine("feed", Access.WRITE, "other");
+        Path keyFile = Files.writeString(
+                directory.resolve("api-keys.txt"), firstLine + ApiKeys.formatLine("shop", Access.READ, "key"));
+        AccessControl accessControl = new AccessControl(keyFile);
+        HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+        request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer key");
+        assertThat(accessControl.authenticateRequest(request)).isEqualTo(Access.READ);
+
+        try (Writer copy = Files.newBufferedWriter(keyFile)) {
+            copy.write(firstLine);
+            copy.flush();
+            accessControl.reloadKeys();
+            Throwable refusal = catchThrowable(() -> accessControl.authenticateRequest(request));
+
+            assertThatThrownBy(() -> assertThat(refusal).isNull()).isInstanceOf(AssertionError.class);
+        }
     }
 }

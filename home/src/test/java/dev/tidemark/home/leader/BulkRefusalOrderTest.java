@@ -1,8 +1,10 @@
 package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
@@ -32,16 +34,7 @@ class BulkRefusalOrderTest {
         SimulatedHome home = new SimulatedHome(1, Map.of());
         home.createIndex(Writes.INDEX_NAME, TRIGRAM_DEFINITION);
         home.deferredCheckDelay = Duration.ofSeconds(2);
-        WriteSender sender = new WriteSender(home.clientContext, new HomeClient() {
-            @Override
-            public <R> CompletableFuture<R> callLeader(
-                    Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
-                return home.send(request);
-            }
-
-            @Override
-            public void setRouteToHome(List<String> via) {}
-        });
+        WriteSender sender = createSender(home);
         WriteRequest request = new WriteRequest(List.of(
                 Writes.createIndexWrite("early", "{}"),
                 Writes.createIndexWrite("slow", "{'t': '" + "a".repeat(5_000) + "'}"),
@@ -61,6 +54,55 @@ class BulkRefusalOrderTest {
 
         assertThat(home.awaitResponse(abandoned)).map(WriteResult::hasRecord).containsExactly(true, false, false);
         assertThat(home.awaitResponse(other)).allMatch(WriteResult::hasRecord);
+    }
+
+    /** An expected failure: the leader misses the cancellation, and saves the items. Once it passes, keep only the inner assertion. */
+    @Test
+    void savesNoWaitingItemOfARevokedKeyAtAnUnreachableLeader() {
+        SimulatedHome home = new SimulatedHome(1, Map.of("write.queue_timeout", "20s"));
+        home.createIndex(Writes.INDEX_NAME, TRIGRAM_DEFINITION);
+        home.deferredCheckDelay = Duration.ofSeconds(10);
+        WriteSender sender = createSender(home);
+        WriteRequest request = new WriteRequest(List.of(
+                Writes.createIndexWrite("early", "{}"),
+                Writes.createIndexWrite("slow", "{'t': '" + "a".repeat(5_000) + "'}")));
+        AtomicBoolean revoked = new AtomicBoolean();
+        var _ = sender.sendRequest(
+                request, Duration.ofSeconds(30), home.clientContext.loop().getNanoTime(), List.of(), () -> {
+                    if (revoked.get()) {
+                        throw new ApiException(401, "security_exception", "unknown API key");
+                    }
+                });
+        home.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(listSavedIds(home)).containsExactly("early");
+
+        home.network.setPartition((from, to) -> !from.equals(to));
+        revoked.set(true);
+        sender.cancelUnauthorizedRequests();
+        home.simulation.runFor(Duration.ofSeconds(15));
+
+        assertThatThrownBy(() -> assertThat(listSavedIds(home)).containsExactly("early"))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static List<String> listSavedIds(SimulatedHome home) {
+        return home.listCommittedRecords().stream()
+                .filter(DocumentRecord.class::isInstance)
+                .map(record -> ((DocumentRecord) record).id())
+                .toList();
+    }
+
+    private static WriteSender createSender(SimulatedHome home) {
+        return new WriteSender(home.clientContext, new HomeClient() {
+            @Override
+            public <R> CompletableFuture<R> callLeader(
+                    Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+                return home.send(request);
+            }
+
+            @Override
+            public void setRouteToHome(List<String> via) {}
+        });
     }
 
     @ParameterizedTest

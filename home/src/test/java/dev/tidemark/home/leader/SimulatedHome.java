@@ -68,6 +68,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     private record Append(byte[] payload, CompletableFuture<Long> committed) {}
 
     final Simulation simulation;
+    final SimulatedNetwork network;
     final RoleContext clientContext;
     final CommittedReceipts receipts = new CommittedReceipts();
     final List<Batch> committedBatches = new ArrayList<>();
@@ -132,7 +133,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** Every node has announced a build of {@code buildVersion}, or none if that is null. */
     SimulatedHome(long seed, Map<String, String> settings, @Nullable ClusterVersion buildVersion) {
         simulation = new Simulation(seed);
-        SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
+        network = new SimulatedNetwork(simulation, TOPOLOGY);
         context = network.startRole("us-1", Role.LOG, new Settings(settings));
         clientContext = network.startRole("us-2", Role.GATEWAY, Settings.DEFAULTS);
         if (buildVersion != null) {

@@ -1,6 +1,7 @@
 package dev.tidemark.home.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Batch;
@@ -57,6 +58,21 @@ class CommittedReceiptsTest {
         assertThat(shared.findResults(new UUID(2, 2), 0)).contains(List.of());
         assertThat(shared.findResults(new UUID(3, 1), 0)).contains(List.of());
         assertThat(shared.findResults(new UUID(1, 2), 0)).isEmpty();
+    }
+
+    /** An expected failure: the sender's later receipts evict the first. Once it passes, keep only the inner assertion. */
+    @Test
+    void retainsTheReceiptOfAnUnansweredRequestWhileItsSenderWrites() {
+        CommittedReceipts shared = new CommittedReceipts(10_000);
+        UUID requestId = new UUID(1, 1);
+        List<WriteResult> expected = List.of(addReceipt(shared, requestId, 0, 1));
+        assertThat(shared.findResults(requestId, 0)).contains(expected);
+        for (int seqNo = 2; seqNo < 1_000; seqNo++) {
+            addReceipt(shared, new UUID(1, seqNo), 0, seqNo);
+        }
+
+        assertThatThrownBy(() -> assertThat(shared.findResults(requestId, 0)).contains(expected))
+                .isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest

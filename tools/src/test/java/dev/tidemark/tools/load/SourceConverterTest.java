@@ -1,6 +1,7 @@
 package dev.tidemark.tools.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.tools.load.DocumentReader.Document;
@@ -77,6 +78,15 @@ class SourceConverterTest {
     void rejectsAJsonStringThatTheServerWouldReadAs1970(String text, String expected) throws IOException {
         assertThat(convertRow("'type':'date'", null, "{\"_id\":1,\"value\":\"" + text + "\"}"))
                 .contains(expected);
+    }
+
+    /** An expected failure: the number is sent as epoch milliseconds. Once it passes, keep only the inner assertion. */
+    @Test
+    void rejectsAJsonNumberThatTheServerWouldReadAs1970() throws IOException {
+        String result = convertRow("'type':'date'", null, "{\"_id\":1,\"value\":20240131}");
+
+        assertThatThrownBy(() -> assertThat(result).isNotEqualTo("{'value':20240131}"))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
