@@ -8,6 +8,8 @@
  * The old nodes' disks are copied at any moment. Once those nodes are fewer than half of the members, they reboot on the copy,
  * with its topology or a later one. They reach any of the relays, and no new log node, whose log would name the current members.
  *
+ * The old nodes ask that region even if topology 1 lacks it, provided that their cluster.yaml lists it.
+ *
  * Checked: the old nodes elect no leader.
  *
  * Each flag removes one rule:
@@ -17,6 +19,8 @@
  *   EMPTY_RELAY_COUNTS    an empty relay counts towards a majority
  *   NO_MOVE_WAIT          an old node becomes a spare although this region has not stored the topology
  *   FIRST_STEP_WAITS      only the first old node waits for the regions
+ *   SINGLE_REGION         topology 1 lacks the region, and so does cluster.yaml, or it is not consulted
+ *   POLL_TIMEOUT          a recovery stops waiting for the relays if it knows no other log node
  */
 #ifndef OLD_COUNT
 #define OLD_COUNT 3
@@ -55,6 +59,12 @@ bool rebooted, answered[3], answered_with_disk[3];
 #define HAS_ANSWERED (COUNT(ANSWERED_WITH_DISK) >= 2 || COUNT(ANSWERED) == 3)
 #endif
 
+#if defined(SINGLE_REGION) || defined(POLL_TIMEOUT)
+#define SKIPS_POLL (known_topology == 1)
+#else
+#define SKIPS_POLL false
+#endif
+
 #ifdef NO_TOPOLOGY_MAJORITY
 #define HAS_TOPOLOGY_MAJORITY true
 #else
@@ -90,6 +100,6 @@ active proctype OldHome() {
   :: d_step { known_topology < topology -> known_topology++ }
   :: old_member_count < new_member_count -> rebooted = true; break
   od;
-  copied_new_member_count == 0 && HAS_ANSWERED && HAS_TOPOLOGY_MAJORITY;
+  copied_new_member_count == 0 && (SKIPS_POLL || HAS_ANSWERED) && HAS_TOPOLOGY_MAJORITY;
   assert(false)
 }

@@ -23,4 +23,10 @@ The simulation runs the move's wait. It has one committed history in place of Ra
 
 **Cost.** If most log nodes reboot while home reaches no other region, home takes no writes until a link heals. A move waits for a region that is cut off. A single region, a kill without a reboot, and a partial cut cost nothing.
 
-**Not covered.** Nodes that have nobody current to ask: their disks name no other region, or the region that answers was removed or rolled back too. The fence stops them on contact, unless their topology has the leader's node, as after a move there and back.
+**Disks that name no other region.** A later tester grew one region to two, moved home, and rebooted the old home, cut off, on disks from before the growth. It confirmed a write that the new home never got.
+Such a node now asks each region that has log nodes in its `cluster.yaml` and that its disk has never known. The file `node.regions` records the known ones, because a removed region that is still in `cluster.yaml` would otherwise stop every reboot.
+The cost: a single region that reboots with such a `cluster.yaml` waits for the new region, even before `cluster add-region`.
+Tests: `SINGLE_REGION` in the model; `TopologyGossipTest.pollsAConfiguredRegionThatIsNewerThanTheDisk` and `pollsNoConfiguredRegionThatWasRemoved`; `homelog_single_region_disks_elect_second_home` on real processes.
+
+**Still open.** Nodes that have nobody current to ask: neither their disks nor their `cluster.yaml` name another region, the disks are from 0.4.0 and name none, or the region that answers was removed or rolled back too.
+The first cannot be told from a power loss of a single region; compare [948](948-reboot-during-cut-stops-writes.md). The fence stops them on contact, unless their topology has the leader's node, as after a move there and back.

@@ -15,7 +15,7 @@ import time
 from contextlib import ExitStack
 
 from harness import CLI, IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_ack_marker_directory, send_signal
+from history_support import THIRD_REGION_NODES, get_ack_marker_directory, send_signal
 from homelog_support import get_data_directory, require_condition, start_and_await_recovery
 from operator_support import (
     LOG_NODES,
@@ -47,13 +47,13 @@ def start_forced_node(cluster: Cluster, stack: ExitStack, node: str) -> None:
 
 
 def reproduce() -> list[str]:
-    with Cluster("--regions", 2, "--replicas", 2) as cluster, ExitStack() as stack:
+    with Cluster("--regions", 3, "--replicas", 2) as cluster, ExitStack() as stack:
         url, region_url = cluster.get_url(), cluster.get_url("us-west", 1)
         create_index(url, "listings")
         write_bulk(url, "listings", {"sold": {"price": 1}})
         refresh_region(region_url)
         wait_for_green(region_url)
-        kill_nodes(cluster, ["us-west-2"] if LOSES_RELAYS else [])
+        kill_nodes(cluster, THIRD_REGION_NODES + (["us-west-2"] if LOSES_RELAYS else []))
         for node in ROLLED_BACK_NODES:
             kill_nodes(cluster, [node])
             shutil.copytree(get_data_directory(cluster, node), cluster.directory / "snapshot" / node)
@@ -80,6 +80,7 @@ def reproduce() -> list[str]:
             shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
             shutil.rmtree(get_data_directory(cluster, node))
             shutil.move(cluster.directory / "snapshot" / node, get_data_directory(cluster, node))
+        start_nodes(cluster, THIRD_REGION_NODES)
         if IS_CONTROL:
             kill_nodes(cluster, [LAGGING_NODE])
             start_nodes(cluster, [LAGGING_NODE])

@@ -9,7 +9,7 @@ import sys
 import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_ack_marker_directory
+from history_support import THIRD_REGION_NODES, get_ack_marker_directory
 from operator_support import (
     LOG_NODES,
     create_index,
@@ -28,11 +28,12 @@ from operator_support import (
 
 def reproduce() -> list[str]:
     adds_region = "--added-region" in sys.argv
-    with Cluster("--regions", 1 if adds_region else 2) as cluster:
+    third_region_nodes = [] if adds_region else THIRD_REGION_NODES
+    with Cluster("--regions", 1 if adds_region else 3) as cluster:
         url = cluster.get_url()
         data_directory, snapshot_directory = cluster.directory / "data", cluster.directory / "snapshot"
         create_index(url, "listings")
-        kill_nodes(cluster, LOG_NODES)
+        kill_nodes(cluster, LOG_NODES + third_region_nodes)
         for node in LOG_NODES:
             shutil.copytree(data_directory / node, snapshot_directory / node)
         start_nodes(cluster, LOG_NODES)
@@ -51,7 +52,7 @@ def reproduce() -> list[str]:
             if not IS_CONTROL:
                 shutil.rmtree(data_directory / node)
                 shutil.move(snapshot_directory / node, data_directory / node)
-        start_nodes(cluster, LOG_NODES)
+        start_nodes(cluster, LOG_NODES + third_region_nodes)
         wait_for_leader(url)
         if adds_region:
             wait_for_green(url)

@@ -36,7 +36,8 @@ def restart_home(cluster: Cluster) -> int:
 
 
 def reproduce() -> list[str]:
-    with Cluster("--regions", 2, "--replicas", 2) as cluster:
+    # The third region reports its topology to the rebooted log nodes, which one relay of us-west cannot.
+    with Cluster("--regions", 3, "--replicas", 2) as cluster:
         url, region_url = cluster.get_url(), cluster.get_url("us-west")
 
         def get_status(seq_no: int) -> int:

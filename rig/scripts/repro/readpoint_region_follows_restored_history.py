@@ -9,7 +9,7 @@ import shutil
 import sys
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_ack_marker_directory
+from history_support import THIRD_REGION_NODES, get_ack_marker_directory
 from operator_support import (
     LOG_NODES,
     create_backup,
@@ -24,19 +24,19 @@ from operator_support import (
 )
 
 
-def copy_home_disks(cluster: Cluster, source: str, target: str) -> None:
-    """Reboots the log nodes, and meanwhile copies their data between two subdirectories of the cluster."""
+def copy_home_disks(cluster: Cluster, source: str, target: str, other_nodes: list[str]) -> None:
+    """Reboots the log nodes, and meanwhile copies their data between two subdirectories of the cluster. Starts other_nodes with them."""
     kill_nodes(cluster, LOG_NODES)
     for node in LOG_NODES:
         shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
         shutil.rmtree(cluster.directory / target / node, ignore_errors=True)
         shutil.copytree(cluster.directory / source / node, cluster.directory / target / node)
-    start_nodes(cluster, LOG_NODES)
+    start_nodes(cluster, LOG_NODES + other_nodes)
     wait_for_leader(cluster.get_url())
 
 
 def reproduce() -> list[str]:
-    with Cluster("--regions", 2, "--replicas", 2) as cluster:
+    with Cluster("--regions", 3 if "--rollback" in sys.argv else 2, "--replicas", 2) as cluster:
         url, region_url = cluster.get_url(), cluster.get_url("us-west", 1)
         create_index(url, "listings")
         write_bulk(url, "listings", {"sold": {"price": 1}})
@@ -44,7 +44,8 @@ def reproduce() -> list[str]:
         wait_for_green(region_url)
         kill_nodes(cluster, ["us-west-2"])
         if "--rollback" in sys.argv:
-            copy_home_disks(cluster, "data", "snapshot")
+            kill_nodes(cluster, THIRD_REGION_NODES)
+            copy_home_disks(cluster, "data", "snapshot", [])
         else:
             backup_directory = create_backup(cluster)
         write_bulk(url, "listings", {"sold": None})
@@ -55,7 +56,7 @@ def reproduce() -> list[str]:
 
         kill_nodes(cluster, ["us-west-1", "us-west-3"])
         if "--rollback" in sys.argv:
-            copy_home_disks(cluster, "snapshot", "data")
+            copy_home_disks(cluster, "snapshot", "data", THIRD_REGION_NODES)
         else:
             restore_home(cluster, backup_directory)
         start_nodes(cluster, ["us-west-3"], *([] if IS_CONTROL else ["--wipe"]))

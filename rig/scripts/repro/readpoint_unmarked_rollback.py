@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import get_ack_marker_directory
+from history_support import THIRD_REGION_NODES, get_ack_marker_directory
 from operator_support import (
     LOG_NODES,
     create_index,
@@ -31,14 +31,14 @@ def copy_home_disks(cluster: Cluster, source: str, target: str) -> None:
 
 
 def reproduce() -> list[str]:
-    with Cluster("--regions", 2, "--replicas", 2, "--set", "raft.election_timeout=2s") as cluster:
+    with Cluster("--regions", 3, "--replicas", 2, "--set", "raft.election_timeout=2s") as cluster:
         url, region_url = cluster.get_url(), cluster.get_url("us-west", 1)
         document_url = f"{region_url}/listings/_doc/sold"
         create_index(url, "listings")
         write_bulk(url, "listings", {"sold": {"price": 1}})
         refresh_region(region_url)
         wait_for_green(region_url)
-        kill_nodes(cluster, ["us-west-2"])
+        kill_nodes(cluster, ["us-west-2", *THIRD_REGION_NODES])
         leader = wait_for_leader(url)
         followers = [node for node in LOG_NODES if node != leader]
         kill_nodes(cluster, followers)
@@ -56,7 +56,7 @@ def reproduce() -> list[str]:
         for node in LOG_NODES:
             shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
         copy_home_disks(cluster, "snapshot", "data")
-        start_nodes(cluster, followers)
+        start_nodes(cluster, followers + THIRD_REGION_NODES)
         log_offset = len(cluster.read_log(leader))
         with ThreadPoolExecutor() as executor:
             executor.submit(cluster.run_local, "start", leader, check=False)

@@ -34,6 +34,9 @@ class TopologyGossipTest {
     private static final NodeSpec RELAY = createNodeSpec("b", "eu", Role.RELAY);
     private static final NodeSpec NEW_LOG_NODE = createNodeSpec("c", "west", Role.LOG);
     private static final Topology OLD_HOME = new Topology("east", List.of(OLD_LOG_NODE, RELAY));
+    private static final Topology SINGLE_REGION = new Topology("east", List.of(OLD_LOG_NODE));
+    private static final Topology TWO_REGIONS =
+            new Topology("east", List.of(OLD_LOG_NODE, RELAY, createNodeSpec("c", "eu", Role.LOG)));
     private static final Topology NEW_HOME = new Topology("west", List.of(OLD_LOG_NODE, RELAY, NEW_LOG_NODE))
             .withLogMembership(new LogMembership(List.of("a"), null));
 
@@ -196,6 +199,36 @@ class TopologyGossipTest {
     }
 
     @Test
+    void pollsAConfiguredRegionThatIsNewerThanTheDisk() {
+        RelayTopologyPoll poll = restartInSingleRegion(SINGLE_REGION);
+        assertThat(poll.pollTopology()).isEmpty();
+
+        Topology moved = TWO_REGIONS.withLogMembership(new LogMembership(List.of("a"), null));
+        startNode("b", TWO_REGIONS, new SimulatedDisk()).observeCatalog(createCatalog(20, 1, moved));
+        for (int i = 0; i < 2; i++) {
+            simulation.runFor(Duration.ofSeconds(4));
+            var _ = poll.pollTopology();
+        }
+
+        assertThat(poll.pollTopology()).contains(moved);
+    }
+
+    @Test
+    void pollsNoConfiguredRegionThatWasRemoved() {
+        assertThat(restartInSingleRegion(TWO_REGIONS).pollTopology()).contains(SINGLE_REGION);
+    }
+
+    /** Runs the log node through {@code earlierTopology} to a single region, and restarts it with two configured ones and no gossip. */
+    private RelayTopologyPoll restartInSingleRegion(Topology earlierTopology) {
+        Membership membership = startNode("a", SINGLE_REGION, disk);
+        membership.observeCatalog(createCatalog(8, 1, earlierTopology));
+        membership.observeCatalog(createCatalog(9, 1, SINGLE_REGION));
+        simulation.runFor(Duration.ofSeconds(3));
+        network.getProcess("a").kill();
+        return new RelayTopologyPoll(createContext("a", TWO_REGIONS, disk));
+    }
+
+    @Test
     void keepsTheRequiredClusterVersionThroughARestart() {
         startNode("a", CONFIGURED, disk).getVersions().raiseRequiredVersion(ClusterVersion.V0_4);
         simulation.runFor(Duration.ofMillis(10));
@@ -234,20 +267,22 @@ class TopologyGossipTest {
     }
 
     private Membership startNode(String node, Topology configured, SimulatedDisk nodeDisk) {
+        RoleContext context = createContext(node, configured, nodeDisk);
+        TopologyGossip.start(context, nodeDisk);
+        return context.membership();
+    }
+
+    private RoleContext createContext(String node, Topology configured, SimulatedDisk nodeDisk) {
         RoleContext base =
                 network.startRole(node, TopologyGossip.getGossipRole(configured.getNode(node)), Settings.DEFAULTS);
-        Membership membership = TopologyGossip.loadMembership(nodeDisk, configured, node);
-        TopologyGossip.start(
-                new RoleContext(
-                        configured.getNode(node),
-                        membership,
-                        base.settings(),
-                        base.endpoint(),
-                        base.loop(),
-                        base.random(),
-                        base.metrics()),
-                nodeDisk);
-        return membership;
+        return new RoleContext(
+                configured.getNode(node),
+                TopologyGossip.loadMembership(nodeDisk, configured, node),
+                base.settings(),
+                base.endpoint(),
+                base.loop(),
+                base.random(),
+                base.metrics());
     }
 
     private static Catalog createCatalog(long seqNo, long epochId, Topology topology) {

@@ -1,6 +1,7 @@
 package dev.tidemark.transport;
 
 import dev.tidemark.core.catalog.Membership.Snapshot;
+import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.transport.TopologyGossip.TopologyResponse;
 import java.util.Comparator;
@@ -27,7 +28,8 @@ public final class RelayTopologyPoll {
 
     /**
      * Sends the outstanding requests. Returns the newest topology of this node's history, which may lack this node, once another
-     * region has answered or if there is none.
+     * region has answered or if there is none. A disk that names no other region may be older than those of the configuration file,
+     * which must then all answer.
      */
     public Optional<Topology> pollTopology() {
         Topology topology = context.getTopology();
@@ -35,8 +37,18 @@ public final class RelayTopologyPoll {
                 .filter(region -> !region.equals(context.node().region()))
                 .map(topology::listVotingRelays)
                 .toList();
-        votingSets.stream().flatMap(List::stream).forEach(relay -> maybeSendRequest(topology, relay));
-        if (!votingSets.isEmpty() && votingSets.stream().noneMatch(this::hasQuorum)) {
+        boolean answered;
+        if (votingSets.isEmpty()) {
+            votingSets = context.membership().listUnknownVotingSets();
+            answered = votingSets.stream().allMatch(this::hasQuorum);
+        } else {
+            answered = votingSets.stream().anyMatch(this::hasQuorum);
+        }
+        votingSets.stream()
+                .flatMap(List::stream)
+                .flatMap(relay -> context.membership().findDialableNode(relay).stream())
+                .forEach(this::maybeSendRequest);
+        if (!answered) {
             return Optional.empty();
         }
         Snapshot own = context.membership().getSnapshot();
@@ -58,11 +70,12 @@ public final class RelayTopologyPoll {
         return responses.size() == relays.size() || 2 * nonEmptyCount > relays.size();
     }
 
-    private void maybeSendRequest(Topology topology, String relay) {
+    private void maybeSendRequest(NodeSpec node) {
+        String relay = node.name();
         if (responsesByRelay.containsKey(relay) || !pendingRelays.add(relay)) {
             return;
         }
-        var _ = TopologyGossip.requestTopology(context, topology.getNode(relay), 0, 0)
+        var _ = TopologyGossip.requestTopology(context, node, 0, 0)
                 .whenCompleteAsync(
                         (response, _) -> {
                             pendingRelays.remove(relay);

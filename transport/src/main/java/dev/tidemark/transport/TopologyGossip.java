@@ -53,6 +53,7 @@ public final class TopologyGossip {
     private final Membership membership;
     private final StateFile<Snapshot> file;
     private final RequiredVersionStore versionStore;
+    private final KnownRegionStore regionStore;
     private final Set<String> reachedPeers = ConcurrentHashMap.newKeySet();
     private Snapshot storedSnapshot;
     private int peerIndex;
@@ -61,6 +62,7 @@ public final class TopologyGossip {
         this.context = context;
         membership = context.membership();
         versionStore = new RequiredVersionStore(disk, membership.getVersions());
+        regionStore = new KnownRegionStore(disk, membership);
         file = createFile(disk);
         storedSnapshot = membership.getSnapshot();
         membership.setStoredSeqNo(storedSnapshot.seqNo());
@@ -75,6 +77,7 @@ public final class TopologyGossip {
     public static Membership loadMembership(Disk disk, Topology configuredTopology, String node) {
         Membership membership = new Membership(configuredTopology, node);
         new RequiredVersionStore(disk, membership.getVersions()).loadVersion();
+        new KnownRegionStore(disk, membership).loadRegions();
         try {
             createFile(disk).readValue().ifPresent(membership::offerSnapshot);
         } catch (StateFile.CorruptFileException | UnreadableFileException e) {
@@ -136,6 +139,9 @@ public final class TopologyGossip {
     private void runRound() {
         versionStore.storeVersion();
         storeSnapshot();
+        if (context.node().hasRole(Role.LOG)) {
+            regionStore.storeRegions();
+        }
         List<NodeSpec> peers = listPeers();
         // A leader must soon know the build of every node, and a home that was cut off must soon learn of a restore.
         peers.stream()

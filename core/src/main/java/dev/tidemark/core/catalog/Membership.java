@@ -1,11 +1,15 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The newest topology that a node has seen: its configuration's, until it learns that of a catalog. Thread-safe. */
 public final class Membership {
@@ -32,6 +36,8 @@ public final class Membership {
 
     private final MemberVersions versions = new MemberVersions();
     private final Predicate<Topology> acceptable;
+    private final Topology configuredTopology;
+    private volatile List<String> knownRegions;
     private volatile Snapshot snapshot;
     /** That of {@code snapshot}, with the log nodes of a restored home if one is known. */
     private volatile Topology topology;
@@ -70,6 +76,8 @@ public final class Membership {
 
     private Membership(Topology configuredTopology, Predicate<Topology> acceptable) {
         this.acceptable = acceptable;
+        this.configuredTopology = configuredTopology;
+        knownRegions = configuredTopology.listRegions();
         snapshot = new Snapshot(0, History.EMPTY, configuredTopology);
         topology = configuredTopology;
         latestRestoreSnapshot = snapshot;
@@ -78,6 +86,30 @@ public final class Membership {
 
     public Topology getTopology() {
         return topology;
+    }
+
+    /** Returns the regions of the configuration at this node's first start, and of every topology since. */
+    public List<String> listKnownRegions() {
+        return knownRegions;
+    }
+
+    public synchronized void setKnownRegions(List<String> regions) {
+        knownRegions = List.copyOf(regions);
+    }
+
+    /** Returns the voting relays of each configured region that has log nodes and is not known. Home may have moved there. */
+    public List<List<String>> listUnknownVotingSets() {
+        return configuredTopology.listRegions().stream()
+                .filter(region -> !knownRegions.contains(region)
+                        && !configuredTopology.listNodes(region, Role.LOG).isEmpty())
+                .map(configuredTopology::listVotingRelays)
+                .toList();
+    }
+
+    /** Returns the node of the topology, or else the configured one if its region is not known. */
+    public Optional<NodeSpec> findDialableNode(String name) {
+        return topology.findNode(name)
+                .or(() -> configuredTopology.findNode(name).filter(node -> !knownRegions.contains(node.region())));
     }
 
     public Snapshot getSnapshot() {
@@ -195,5 +227,8 @@ public final class Membership {
     private void replaceSnapshot(Snapshot replacement) {
         snapshot = replacement;
         topology = replacement.topology();
+        knownRegions = Stream.concat(knownRegions.stream(), topology.listRegions().stream())
+                .distinct()
+                .toList();
     }
 }

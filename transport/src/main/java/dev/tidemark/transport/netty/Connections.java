@@ -115,15 +115,14 @@ final class Connections {
         }
     }
 
-    /** Returns null for a node that is not in the topology. */
+    /** Returns null for a node that {@link Membership#findDialableNode} does not find. */
     @Nullable
     Peer findPeer(String name) {
         Peer peer = peers.get(name);
         return peer != null
                 ? peer
                 : membership
-                        .getTopology()
-                        .findNode(name)
+                        .findDialableNode(name)
                         .map(node -> peers.computeIfAbsent(name, _ -> createPeer(node)))
                         .orElse(null);
     }
@@ -176,8 +175,7 @@ final class Connections {
     private Optional<InetSocketAddress> resolveAddress(String name) {
         String localRegion = identity.node().region();
         return membership
-                .getTopology()
-                .findNode(name)
+                .findDialableNode(name)
                 // A node that joins at run time cannot draw unencrypted traffic off the machine.
                 .filter(node -> tls != null || SecurityDirectory.isLoopback(node.host()))
                 .map(node ->

@@ -1,0 +1,22 @@
+# 948. A home that loses power during a cut takes no writes (open)
+
+**Found by** an independent model tester of consensus, on real processes, and by a reader of the project's records. Release 0.3.0 resumed.
+
+**How it shows.** Most log nodes reboot while no other region answers. They elect no leader until a link heals, or until an operator starts them with `--force-recovery`. Nothing is lost.
+
+**Cause.** The fix of [501](501-second-home-is-never-fenced.md): the disks could be older than a move of home.
+
+**Why it stays.** Take the disks of the home region at any moment. In one future, the region loses power and is cut off. In another, log nodes are added elsewhere, home moves,
+and the region is cut off and boots from those disks. Its nodes have the same files and get the same messages in both, so they act alike. If they take writes in the first, they are a second home in the second.
+So one of the two bugs must remain, and this one loses no write.
+
+| attempt | why it fails |
+| --- | --- |
+| Stop waiting after a timeout, if the stored topology has no spare and no log node elsewhere | Every disk from before the addition is such a disk. `models/second_home.pml` is violated (`POLL_TIMEOUT`). |
+| Also require that of `cluster.yaml` | Existing nodes need no new file when nodes are added, and a machine's snapshot includes the old one. |
+| Detect a rollback by the files' inodes or change times | A snapshot of a block device keeps both. |
+| Let a move complete only long after the addition, and resume on disks that are younger than that | Every move would take longer than the longest outage to be covered, and safety would depend on wall clocks. |
+
+The first two would trade a stall inside the fault model for a loss outside it, where most log nodes have old disks. They were not built.
+
+**Test.** `homelog_reboot_during_cut_stops_writes` is expected to fail. Five scripts whose set-up this wait had stopped now have a third region.
