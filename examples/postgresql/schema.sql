@@ -19,7 +19,9 @@ CREATE TABLE IF NOT EXISTS listing_rejections (LIKE listing_outbox, reason text 
 -- It runs after the change, while the transaction has the lock of the listing, so each id's versions rise in commit order.
 -- It reads the table instead of NEW, because the triggers of a nested statement run before those of the outer one.
 -- Under REPEATABLE READ, the row lock raises a serialization failure if the snapshot has a deleted row of that id.
-CREATE OR REPLACE FUNCTION record_listing_change() RETURNS trigger LANGUAGE plpgsql AS $$
+-- It runs as its owner, because that lock needs the UPDATE privilege, and a row that a policy hides would count as deleted.
+CREATE OR REPLACE FUNCTION record_listing_change() RETURNS trigger LANGUAGE plpgsql
+    SECURITY DEFINER SET search_path FROM CURRENT SET row_security = off AS $$
 BEGIN
     INSERT INTO listing_outbox (listing_id, document)
     SELECT changed.id, (
@@ -29,6 +31,8 @@ BEGIN
     WHERE changed.id IS NOT NULL;
     RETURN NULL;
 END $$;
+
+REVOKE EXECUTE ON FUNCTION record_listing_change() FROM PUBLIC;
 
 CREATE OR REPLACE TRIGGER record_listing_change AFTER INSERT OR UPDATE OR DELETE ON listings
     FOR EACH ROW EXECUTE FUNCTION record_listing_change();

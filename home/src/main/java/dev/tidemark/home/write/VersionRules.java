@@ -76,8 +76,11 @@ record VersionRules(Catalog catalog) {
             case LAST_WRITE ->
                 gte || (stored.isImpliedBy(current.version()) && current.seqNo() < catalog.exactVersionsSeqNo());
             case EARLIER_PUT -> gte && !isDefaultLoadRow(condition);
-            // A repeated delete must not remove the document that has been created since.
-            case EARLIER_DELETE -> stored.equals(ExternalVersion.NONE) && !isDefaultLoadRow(condition);
+            // A repeated delete must not remove the document that has been created since. Until a tombstone refuses
+            // replays, that may be one.
+            case EARLIER_DELETE ->
+                (stored.equals(ExternalVersion.NONE) || !catalog.supports(ClusterVersion.V0_5))
+                        && !isDefaultLoadRow(condition);
         };
     }
 

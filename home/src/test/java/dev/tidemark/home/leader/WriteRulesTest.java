@@ -292,7 +292,9 @@ class WriteRulesTest {
         return switch (last.origin()) {
             case LAST_WRITE -> 0;
             case EARLIER_PUT -> 1;
-            case EARLIER_DELETE -> last.equals(ExternalVersion.NONE) ? 3 : 2;
+            // Below cluster version 0.5, an equal delete passes, as in release 0.4.0.
+            case EARLIER_DELETE ->
+                last.equals(ExternalVersion.NONE) || !clusterVersion.isAtLeast(ClusterVersion.V0_5) ? 3 : 2;
         };
     }
 

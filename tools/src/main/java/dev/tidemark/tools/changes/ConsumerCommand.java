@@ -29,7 +29,7 @@ public final class ConsumerCommand {
         Process process;
         try {
             Files.writeString(pageFile, lines);
-            process = new ProcessBuilder("flock", "--nonblock", "--close", lockFile, "sh", "-c", command)
+            process = new ProcessBuilder("flock", "--nonblock", lockFile, "sh", "-c", command)
                     .redirectInput(pageFile.toFile())
                     .redirectOutput(Redirect.INHERIT)
                     .redirectError(Redirect.INHERIT)
