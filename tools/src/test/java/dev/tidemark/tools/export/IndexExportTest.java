@@ -298,7 +298,7 @@ class IndexExportTest {
                             new Backup(backupDirectory, manifest),
                             "items",
                             _ -> {})
-                    .writeRows(output, new AcceptedLoss(true, allowsMissingWrites, false));
+                    .writeRows(output, new AcceptedLoss(allowsMissingWrites, allowsMissingWrites, false));
             ExportChecksum.verifyLines(new BufferedReader(new StringReader(output.toString())));
             List<String> lines = output.toString().replace('"', '\'').lines().toList();
             return lines.subList(0, lines.size() - 1);
