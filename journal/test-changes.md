@@ -873,3 +873,12 @@ seed and the updates are unchanged.
 ## The expected failure of an empty replica after a jump of positions
 **Change.** Seed 2 of `RestartedReplicaTest.emptyReplicaOnASlowDiskIsLateAfterAJumpOfPositions` stopped failing when other fixes changed the simulation's runs. The bug remains: it
 showed in 9 of 12 seeds. The test now runs seeds 2, 6, 10 and 14, requires the bug in at least one, and allows no other failure.
+
+## Reads during a write hold
+
+Not yet read by a second reader.
+
+| test | change |
+| --- | --- |
+| `BackupIT.holdsWritesUntilEveryExportIsLoaded` | After `reseed --before-load`, it demands 503 and `red` in place of `green`, by bug 350. |
+| `core_reseed_below_served_position`, `operator_gateway_added_after_backup`, `operator_reseed_promotes_canary` | They read the backup's documents after the re-seed, so they now end the hold first. Their checks are unchanged. |

@@ -14,3 +14,12 @@ The fault model excludes two such disks at once. But `recovery.md` and `backup.m
 lost disk, and two old disks would still pass. Asking home for a limited time would protect a connected region in both cases. Neither was modelled or built.
 
 **Test.** `readpoint_old_and_empty_relay_disks` shows the deleted document. With `--control` it follows the manual, and the region answers 503 until it has caught up. Each ran once.
+
+## Two attempts
+
+Both take home's position as the floor if one register is empty and another is incomplete.
+
+- **Without a time limit,** four seeds of `ClusterSimulationTest` failed (36, 486, 644 and 1000000089): a region that is cut off must answer after a power loss with one damaged disk, and that run equals this bug's.
+- **With the merge as the floor after 15 s without home,** a connected region keeps its watermark. [The patch](860-ask-home-first.patch) has the code, a Spin model and a test, which pass. It is not applied, because its run of `ClusterSimulationTest` was not completed.
+
+`RelayReplacementTest.decreasesInACutOffRegionIfBothHoldersHaveLostThePoint` is the expected failure for a region that is cut off.

@@ -62,6 +62,7 @@ def reproduce() -> list[str]:
         for number in (1, 2):
             response = send_request("POST", f"{url}/_reseed?before_load=true")
             log_step(f"re-seed {number}: {response.status} {response.body}")
+            send_request("POST", f"{url}/_write_hold/_release")
             if wait_until(lambda: get_read_status() == 200, 25):
                 break
             violations.append(

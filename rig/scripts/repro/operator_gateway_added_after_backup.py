@@ -13,6 +13,7 @@ from operator_support import (
     log_step,
     refresh_region,
     restore_home,
+    resume_writes,
     run_membership_command,
     run_reseed,
     start_nodes,
@@ -44,6 +45,7 @@ def reproduce() -> list[str]:
         if not IS_CONTROL:
             start_nodes(cluster, list(REPLACEMENTS), "--wipe")
         run_reseed(url, timeout=90)
+        resume_writes(url)
 
         def get_status(gateway_url: str) -> int:
             return send_request("GET", f"{gateway_url}/listings/_doc/lost").status

@@ -11,6 +11,7 @@ from operator_support import (
     refresh_region,
     require_success,
     restore_home,
+    resume_writes,
     run_reseed,
     wait_for_mismatch,
     write_bulk,
@@ -53,6 +54,7 @@ def reproduce() -> list[str]:
         if not wait_for_mismatch(url, "us-west"):
             raise RuntimeError("us-west reports no history mismatch")
         run_reseed(url)
+        resume_writes(url)
         actual_count = count_matches()
         if actual_count == expected_count:
             return []

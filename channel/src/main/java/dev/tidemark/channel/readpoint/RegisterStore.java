@@ -1,6 +1,8 @@
 package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.DeletedIndex;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
@@ -17,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,11 @@ final class RegisterStore {
     private static final Logger LOG = LoggerFactory.getLogger(RegisterStore.class);
     private static final String CATALOG_PREFIX = "catalog-";
     private static final int MAX_CATALOG_COUNT = 256;
+    private static final long MAX_DEFINITION_CHARS = 32 << 20;
+
+    /** The newer half of any more catalogs has one that is neither the register's, nor the published point's, nor the newest. */
+    private static final int MIN_CATALOG_COUNT = 6;
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
     private final Disk disk;
@@ -52,6 +60,7 @@ final class RegisterStore {
         pendingState = durableState;
         for (String name : listCatalogFiles()) {
             readUnlessCorrupt(getCatalogFile(name)).ifPresent(catalog -> catalogs.put(catalog.seqNo(), catalog));
+            evictCatalogs();
         }
     }
 
@@ -103,12 +112,38 @@ final class RegisterStore {
             return;
         }
         catalogs.headMap(durableState.publishedTick().catalogSeqNo()).clear();
-        if (catalogs.size() > MAX_CATALOG_COUNT) {
-            // The point is stalled. It needs its own catalog and a recent one, and can pass over those between.
-            catalogs.remove(List.copyOf(catalogs.keySet()).get(MAX_CATALOG_COUNT / 2));
-        }
+        evictCatalogs();
         catalogsChanged = true;
         requestWrite();
+    }
+
+    /** A stalled point needs its own catalog and a recent one, and can pass over those between. */
+    private void evictCatalogs() {
+        long charCount = catalogs.values().stream()
+                .mapToLong(RegisterStore::countDefinitionChars)
+                .sum();
+        while (catalogs.size() > MAX_CATALOG_COUNT
+                || (charCount > MAX_DEFINITION_CHARS && catalogs.size() > MIN_CATALOG_COUNT)) {
+            Catalog evicted = catalogs.values().stream()
+                    .skip(catalogs.size() / 2)
+                    .filter(catalog -> catalog.seqNo() != pendingState.tick().catalogSeqNo()
+                            && catalog.seqNo() != pendingState.publishedTick().catalogSeqNo())
+                    .findFirst()
+                    .orElseThrow();
+            catalogs.remove(evicted.seqNo());
+            charCount -= countDefinitionChars(evicted);
+        }
+    }
+
+    private static long countDefinitionChars(Catalog catalog) {
+        return Stream.concat(
+                        catalog.indexes().stream(),
+                        catalog.deletedIndexes().stream().map(DeletedIndex::index))
+                .flatMap(index -> index.generations().stream())
+                .map(Generation::layout)
+                .mapToLong(layout -> (long) layout.settingsJson().length()
+                        + layout.mappingsJson().length())
+                .sum();
     }
 
     private void requestWrite() {

@@ -153,6 +153,34 @@ class RelayReplacementTest {
         assertThat(region.getVotingSet().joiningRelay()).isEqualTo("relay-4");
     }
 
+    /** An expected failure. Both cases equal a power loss before the point, which a region that is cut off must survive. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void decreasesInACutOffRegionIfBothHoldersHaveLostThePoint(boolean areBothOld) {
+        restartWithOldHolder(areBothOld);
+        region.connected = false;
+
+        assertThat(countReads(Duration.ofSeconds(20))).isPositive();
+        assertThat(violations).isNotEmpty();
+    }
+
+    /** Stops the index nodes too, which would raise the point again. */
+    private void restartWithOldHolder(boolean areBothOld) {
+        startRegion(3);
+        SimulatedDisk secondDisk = disks.get("relay-2").copyAfterPowerLoss(region.simulation.getRandom());
+        SimulatedDisk thirdDisk = areBothOld
+                ? disks.get("relay-3").copyAfterPowerLoss(region.simulation.getRandom())
+                : new SimulatedDisk();
+        region.network.getProcess("relay-1").kill();
+        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> region.network.getProcess(node).kill());
+        region.simulation.runFor(Duration.ofSeconds(1));
+        restartRelay("relay-3", thirdDisk, Settings.DEFAULTS);
+        restartRelay("relay-2", secondDisk, Settings.DEFAULTS);
+        restartRelay("relay-1", disks.get("relay-1"), Settings.DEFAULTS);
+    }
+
     @Test
     void resumesReadsInACutOffRegionWhenForcedOnADiskThatIsNotEmpty() {
         startRegion(3);
