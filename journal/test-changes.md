@@ -882,3 +882,11 @@ Not yet read by a second reader.
 | --- | --- |
 | `BackupIT.holdsWritesUntilEveryExportIsLoaded` | After `reseed --before-load`, it demands 503 and `red` in place of `green`, by bug 350. |
 | `core_reseed_below_served_position`, `operator_gateway_added_after_backup`, `operator_reseed_promotes_canary` | They read the backup's documents after the re-seed, so they now end the hold first. Their checks are unchanged. |
+
+## A part of the fix of 288 is undone (bugs 1110 to 1112)
+
+| test | change |
+| --- | --- |
+| `DottedPathResolverTest` | The property test compares all values exactly again. It accepts "cannot clear" only for a null or an empty array above a remaining scalar, and requires it where nothing else is at that path. The rows for a moved key, for "cannot set" and for an array of objects expect both keys, as in 0.4.0. |
+| `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay` | The second pass is an expected failure (bugs 288 and 880). |
+| `UpdateShortcutTest` | A null at an unmapped path that is already null has a rule of its own, which is expected to fail. The seeds and the other rules are unchanged. |
