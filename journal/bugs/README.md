@@ -178,7 +178,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [138](138-hung-leader-with-lagging-follower.md) | fixed | stall | A leader whose disk hangs keeps leading while a follower catches up. | `logdelay_hung_leader_with_lagging_follower` |
 | [139](139-unreadable-state-file-blocks-start.md) | fixed | crash | A bad sector in a small, rebuildable file ends the node at every start. | `raftsync_unreadable_state_file_blocks_start` |
 | [140](140-snapshot-before-reboot-defeats-witness.md) | fixed | loss | Disk snapshots from before the last reboot defeat valid witnesses. | `homelog_snapshot_before_reboot_defeats_witness` |
-| [141](141-bounded-analysis-still-stalls.md) | fixed | stall | Analysis within the step limit stalls a region, dry runs and searches. | `stress_accepted_documents_delay_replicas` `stress_accepted_documents_delay_replicas --stemmers` `stress_accepted_documents_delay_replicas --trigrams` † `stress_analysis_within_step_limit` `stress_normalizer_ignores_timeout` |
+| [141](141-bounded-analysis-still-stalls.md) | open | stall | Analysis within the step limit stalls a region, dry runs and searches. Remaining: one accepted document of ideographs delays every index by 5 to 8 s. | `stress_ideograph_document_delays_replication`; fixed part: `stress_accepted_documents_delay_replicas` `stress_accepted_documents_delay_replicas --stemmers` `stress_accepted_documents_delay_replicas --trigrams` † `stress_analysis_within_step_limit` `stress_normalizer_ignores_timeout` |
 | [142](142-excluded-point-drops-highlights.md) | fixed | wrong | Caused by the fix of 114: excluding a `geo_point`'s coordinates drops every highlight. | SearchParametersTest |
 | [143](143-load-discards-recovered-writes.md) | fixed | loss | Caused by the fix of 22: loading an export undoes writes that the restored home confirmed. | `operator_load_discards_recovered_writes` `operator_load_races_with_writer` |
 | [144](144-load-misses-lost-cutover.md) | fixed | wrong | A cutover or rollback after the backup is lost, and `load` exits with 0. | `operator_load_misses_lost_cutover` |
@@ -193,7 +193,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [153](153-permit-wait-scrubs-replicas.md) | fixed | promise | Caused by the fix of 53: each wait for a permit checksums whole replicas, unpaced. | `limits_permit_wait_scrubs_replicas` |
 | [154](154-errors-quote-excluded-fields.md) | fixed | leak | The errors of a rebuild and of an update quote the value of an excluded field. | `security_rebuild_error_quotes_excluded_field` |
 | [155](155-preview-indexes-hidden-field.md) | fixed | leak | A preview returns the values of a hidden field that only its generation indexes. | `security_preview_returns_unindexed_values` |
-| [156](156-abandoned-delete-at-paused-gateway.md) | fixed | loss | A `DELETE /index` that its client abandoned at a paused, busy gateway deletes the recreated index. | `rebuild_abandoned_delete_at_paused_gateway` † |
+| [156](156-abandoned-delete-at-paused-gateway.md) | fixed | loss | A `DELETE /index` that its client abandoned at a paused, busy gateway deletes the recreated index. Later also: Writes at a paused gateway execute after their `timeout`, and reopen sold listings. | `rebuild_abandoned_delete_at_paused_gateway` † HttpServerTest, DeleteByQueryTest, WriteForwarderTest |
 | [157](157-directory-sync-ignored.md) | fixed | promise | A replica takes its commits for durable although the sync of their directory failed. | `region_failed_directory_sync_ignored` |
 | [158](158-large-definition-not-rebuilt.md) | fixed | promise | A definition over 2 MB can be created, but not rebuilt. | `rebuild_large_definition_refused` |
 | [159](159-preview-refused-after-correction.md) | fixed | promise | Caused by the fix of 118: a ready region refuses previews for a document that has been corrected. | `rebuild_preview_refused_after_correction` |
@@ -292,7 +292,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [254](254-unmarked-rollback.md) | fixed | wrong | As 208, if the rolled-back home's first leader restarts before its election. | `readpoint_unmarked_rollback` |
 | [255](255-hung-follower-becomes-leader.md) | fixed | stall | A leader hands over to a follower whose store hangs. | `logdelay_hung_follower_becomes_leader` |
 | [256](256-delete-by-query-ignores-widened-field.md) | fixed | loss | A gap in the fix of 230: `_delete_by_query` misses values that the newer generation adds to an existing field. | AddedFieldTest |
-| [257](257-evicted-receipt-fails-write.md) | fixed | promise | A write fails at a change of leader if later receipts have displaced its own. | `logfaults_restarted_leader_lacks_receipt --evicted` `logfaults_restarted_leader_lacks_receipt --evicted --restarted` |
+| [257](257-evicted-receipt-fails-write.md) | open | promise | A write fails at a change of leader if later receipts have displaced its own. Remaining: the outcome is unknown once home has discarded the result, beyond 32 MiB. | none; fixed part: `logfaults_restarted_leader_lacks_receipt --evicted` `logfaults_restarted_leader_lacks_receipt --evicted --restarted` |
 | [258](258-green-gateway-refuses-writes.md) | fixed | promise | Just after a cut, a green gateway refuses writes. | `region_write_refused_after_heal` † |
 | [259](259-delete-by-query-precedes-cutover-record.md) | fixed | loss | A gap in the fix of 230: right after `PUT _mapping` or a rollback, `_delete_by_query` takes the field for absent. | `rebuild_delete_by_query_precedes_cutover_record` † |
 | [260](260-delete-by-query-ignores-widened-type.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` misses the values that a wider type adds. | AddedFieldTest |
@@ -322,36 +322,36 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 | bug | status | class | what happens | scripts |
 | --- | --- | --- | --- | --- |
-| [282](282-late-delete-destroys-recreated-index.md) | fixed | loss | A late `DELETE /index` destroys the recreated index. | none |
+| [282](282-late-delete-destroys-recreated-index.md) | fixed | loss | A late `DELETE /index` destroys the recreated index. Later also: A delayed `DELETE /index` deletes the recreated index, and its restore omits the aliases. | CatalogChangeResendTest, HttpServerTest, DocumentStoreTest, DeletedIndexTest, RebuildIT |
 | [283](283-delete-by-query-follows-moved-alias.md) | fixed | loss | A gap in the fix of 259: `_delete_by_query` through a moved alias empties the wrong index. | none |
 | [284](284-delete-by-query-ignores-changed-analysis.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` deletes by the old analysis in a region that awaits its cutover. | none |
-| [285](285-update-consumes-external-version.md) | fixed | wrong | A counter update consumes the database's next version, so the sale's delete gets 409. | FeedReplayTest |
-| [286](286-replay-revives-listing.md) | fixed | wrong | A replayed upsert outranks the versioned delete after it. | FeedReplayTest |
+| [285](285-update-consumes-external-version.md) | open | wrong | A counter update consumes the database's next version, so the sale's delete gets 409. Remaining: a document that 0.3.0 updated more than once without a version can still refuse the database's next versions with 409. | `upgrade_earlier_updates_block_versioned_delete`; fixed part: FeedReplayTest |
+| [286](286-replay-revives-listing.md) | fixed | wrong | A replayed upsert outranks the versioned delete after it. Later also: A replayed update outlives the versioned write after it. `_update` refuses the external version that would prevent this. | FeedReplayTest WriteRulesTest |
 | [287](287-write-before-load-revives-deleted-document.md) | fixed | loss | After a restore, one update before `load` revives a deleted document. | none |
-| [288](288-update-keeps-other-spelling.md) | fixed | wrong | An update with another spelling of a path keeps the old value. | PartialUpdateTest |
+| [288](288-update-keeps-other-spelling.md) | open | wrong | An update with another spelling of a path keeps the old value. Remaining: an unmapped dotted key stays if its parent is cleared while already null, gets an array or an object of a script, or is cleared with a hidden field. | none; fixed part: PartialUpdateTest |
 | [289](289-update-merges-geo-point.md) | fixed | wrong | An update merges a geo point like an object. | PartialUpdateTest |
 | [290](290-flushed-store-loses-rollback-mark.md) | fixed | wrong | A rollback loses its mark if the store is flushed before the first epoch, and a deleted document is back. | HomeRoleTest |
-| [291](291-generation-reveals-hidden-field.md) | fixed | leak | A preview, a rollback or a region that awaits its cutover reveals a hidden field. | none |
+| [291](291-generation-reveals-hidden-field.md) | fixed | leak | A preview, a rollback or a region that awaits its cutover reveals a hidden field. Later also: Four kinds of rebuild expose a hidden field without a confirmation. So does the first one after the upgrade, inside `nested`. | HiddenFieldsTest, RebuildTest, DefinitionUpdateTest |
 | [292](292-extreme-value-fails-histogram.md) | fixed | promise | One extreme number or date fails every search with a histogram. | none |
 | [293](293-election-races-with-vote.md) | fixed | loss | An election can overwrite a stored vote, or win after it has ended. | ElectionLockTest |
 | [294](294-skipped-writes-are-silent.md) | fixed | wrong | `skip_writes_to_deleted` silently drops the edits of a feed that sends a delete and an upsert. | ApiContractIT |
 | [295](295-export-reads-log-of-restored-history.md) | fixed | loss | An export takes its end from a log of the restored history. | none |
-| [296](296-min-watermark-met-by-lost-history.md) | fixed | wrong | A cut-off region meets `min_watermark` with a lost history. A bare number still can, if home's clock is behind that history. | `operator_min_watermark_met_by_lost_history --clock-set-back --epoch` |
-| [297](297-old-relay-disk-vouches-for-rollback.md) | fixed | wrong | A lagging relay and one on an old disk follow a rolled-back home. | RestoredHomeTest |
+| [296](296-min-watermark-met-by-lost-history.md) | open | wrong | A cut-off region meets `min_watermark` with a lost history. Remaining: a bare number is still met after any restore, or if home's clock is behind that history. | `operator_min_watermark_met_by_lost_history --clock-set-back`; fixed part: `operator_min_watermark_met_by_lost_history --clock-set-back --epoch` |
+| [297](297-old-relay-disk-vouches-for-rollback.md) | open | wrong | A lagging relay and one on an old disk follow a rolled-back home. Remaining: a region that loses every relay with the lost writes follows the new history without a re-seed. | none; fixed part: RestoredHomeTest |
 | [298](298-emptied-nodes-start-new-history.md) | fixed | wrong | Emptied log nodes with an outdated `cluster.yaml` start a new history. | `operator_emptied_nodes_with_outdated_config --paused` |
-| [299](299-write-after-lost-disks-revives-document.md) | fixed | wrong | After emptied or rolled-back log disks, a write before `load` revives a deleted document. | LostWriteDetectorTest |
+| [299](299-write-after-lost-disks-revives-document.md) | open | loss | After emptied or rolled-back log disks, a write before `load` revives a deleted document. Remaining: after rolled-back disks, new writes win over lost ones if the region that has those is cut off at first. | `operator_rollback_without_hold_loses_update`; fixed part: LostWriteDetectorTest |
 | [300](300-slow-leader-stays-leader.md) | fixed | promise | A slow leader stays leader. | LeadershipPolicyTest, NodeFailureIT |
 | [301](301-batch-job-delays-sales.md) | fixed | promise | A batch job delays deletes by seconds and starves searches. | none |
 | [302](302-wan-bytes-jump.md) | fixed | promise | `wan_bytes` jumps after a change of leader. | RegionMonitorTest |
-| [303](303-slow-source-keeps-its-subscribers.md) | fixed | promise | One slow log node or relay lets a region's lag grow without bound. | SlowNodeTest |
-| [304](304-log-node-that-sends-slowly.md) | fixed | promise | A log node that only sends slowly keeps its WAN streams. | SlowNodeTest |
+| [303](303-slow-source-keeps-its-subscribers.md) | open | promise | One slow log node or relay lets a region's lag grow without bound. Remaining: a slow node beside a dead one keeps its subscribers. | none; fixed part: SlowNodeTest |
+| [304](304-log-node-that-sends-slowly.md) | open | promise | A log node that only sends slowly keeps its WAN streams. Remaining: so does one that is slow only towards other regions, or alone in its region. | none; fixed part: SlowNodeTest |
 | [329](329-floor-from-another-history.md) | fixed | wrong | A relay takes its floor from a rolled-back home, and the watermark falls. | HomeFloorTest |
 | [330](330-late-clock-gives-no-rollback-mark.md) | fixed | wrong | A rollback gets no mark if the clock is behind the last term. | HomeRoleTest |
 | [331](331-lost-point-published-after-entry.md) | fixed | wrong | Two relays serve the lost history after the third has left it; after a disk loss, the region changes its history. | HomeFloorTest |
 | [332](332-deletion-passes-later-cutover.md) | fixed | stall | The deletion of one index moved the read point past another's later cutover to a lost shard. | none |
 | [340](340-partial-point-erases-location.md) | fixed | loss | An update of a part of a geo point erases the location. | PartialUpdateTest |
 | [341](341-null-erases-longer-key.md) | fixed | loss | A null for the unmapped key `9` erases the key `9.5`. | PartialUpdateTest |
-| [350](350-reseed-before-load-revives-deleted-document.md) | fixed | promise | Between the re-seed and `load`, every region serves deleted documents. | none |
+| [350](350-reseed-before-load-revives-deleted-document.md) | fixed | promise | Between the re-seed and `load`, every region serves deleted documents. Later also: So does every region after `reseed --before-load`, with fields that were hidden. |  |
 | [351](351-load-omits-alias-of-restored-index.md) | fixed | loss | `load` ends the write hold without the alias of a restored index. | none |
 | [370](370-epoch-met-without-write.md) | fixed | wrong | A `min_watermark` with an epoch is met by a history that has lost its write. | FreshnessDemandTest |
 | [371](371-drain-of-live-relay-ends-wait.md) | fixed | wrong | After a rollback of home, the drain of a live relay ends the wait for a dead one. | HomeFloorTest |
@@ -374,21 +374,21 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [455](455-voters-alternate-refusing-pre-votes.md) | fixed | stall | Two voters took turns at refusing a pre-vote. | LogRegionsIT |
 | [456](456-minority-raises-its-term.md) | fixed | stall | A minority raised its term, and deposed the leader after the heal. | LogMembershipTest |
 | [457](457-return-home-aborts-an-admission.md) | fixed | stall | The return of the leadership aborted the admission of a log node. | LeadershipPolicyTest |
-| [465](465-outdated-export-begins-reseed.md) | fixed | loss | An outdated export ends the write hold, and the re-seed discards later writes. | ExportTargetTest |
+| [465](465-outdated-export-begins-reseed.md) | fixed | loss | An outdated export ends the write hold, and the re-seed discards later writes. Later also: An outdated export ends the hold, and the re-seed discards later writes. | ExportTargetTest RegionEvidenceTest |
 | [466](466-noop-ends-loss-detection.md) | fixed | wrong | After a rollback, a `noop` prevents the write hold, so a deleted document returns. | LostWriteDetectorTest |
 | [467](467-load-awaits-region-without-read-point.md) | fixed | stall | After a lost majority, `load` times out and does not end the write hold. | ExportTargetTest |
 | [468](468-partial-point-erases-points-in-array.md) | fixed | loss | Under `ignore_malformed`, a partial geo point erases that part of every point in an array of objects. | DottedPathResolverTest |
 | [469](469-abandoned-log-begins-write-hold.md) | fixed | stall | One log node with an abandoned disk begins a write hold. | `homelog_newer_disk_after_rollback_loses_writes` |
 | [480](480-restore-resets-voting-sets.md) | fixed | stall | A restore with `--replace-topology` reset the voting sets of surviving regions. | BackupTest |
 | [500](500-spares-elect-second-leader.md) | fixed | stall | After a move of home, spare log nodes with older logs elect a second leader. | LogMembershipTest |
-| [501](501-second-home-is-never-fenced.md) | fixed | loss | An old home that is restored from before a move while cut off takes writes, which are lost. | `homelog_old_home_restored_after_move` |
-| [540](540-hidden-field-outlasts-first-cutover.md) | fixed | leak | A region returns a newly hidden field for one replication lag after another's cutover. | RebuildTest |
+| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes, which are lost. Remaining: disks that name no other region, with a `cluster.yaml` as old, can still elect a second home. | none; fixed part: `homelog_old_home_restored_after_move` |
+| [540](540-hidden-field-outlasts-first-cutover.md) | open | leak | A region returns a newly hidden field for one replication lag after another's cutover. Remaining: a region that is cut off returns the field until it has caught up. | `security_lagging_region_returns_hidden_field --cut`; fixed part: RebuildTest |
 | [650](650-recover-skips-region-with-log-node.md) | fixed | loss | `recover` continues without a region that has a log node and the last writes. | `operator_recover_skips_region` |
 | [660](660-quantization-loses-neighbors.md) | fixed | wrong | Quantized vectors could miss almost every neighbor beside an outlier, in tight clusters, or for a short query. | VectorRecallTest |
 | [661](661-position-outlasts-alias-move.md) | fixed | wrong | `_changes?after_seq_no` through a moved alias omits changes. | ChangeFeedIT |
 | [662](662-rollback-exposes-hidden-change.md) | fixed | leak | After a rollback, the change feed shows a hidden value to the role `read`. | ChangeCacheTest |
-| [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement could lower the watermark. | HomeFloorTest |
-| [701](701-crashed-log-node-ignores-fence.md) | fixed | loss | After a crash, an old log node ignores the fence of a restored home. | `operator_restore_in_another_region --crash` |
+| [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement could lower the watermark. Later also: A leaf relay keeps `--force-recovery` until its promotion, and the watermark then falls. | HomeFloorTest RelayReplacementTest |
+| [701](701-crashed-log-node-ignores-fence.md) | open | promise | After a crash, an old log node ignores the fence of a restored home. Remaining: with late clocks and no contact between two restores, the abandoned home fences the newer one. | `operator_late_clock_fences_newer_home`; fixed part: `operator_restore_in_another_region --crash` |
 | [702](702-export-omits-unflushed-writes.md) | fixed | loss | The export of a crashed log node omits the writes after its store's last flush. | HomeRoleTest |
 | [740](740-local-start-keeps-old-jvm-options.md) | fixed | crash | `local start` halts a node of a cluster that 0.3.0 started. | none |
 | [760](760-disk-passes-as-tmpfs.md) | fixed | loss | A disk that is mounted over a container's `/dev/shm` passes as a tmpfs. | `operator_container_restart_stops_service` |
@@ -398,14 +398,166 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [820](820-rebuild-causes-refusals.md) | open | promise | A rebuild makes a busy region refuse searches. Remaining: 0.3% at the regional peak. | CpuSchedulerTest, StarvationTimerTest |
 | [821](821-rebuild-leaves-cores-idle.md) | open | promise | A rebuild takes many minutes beside idle cores. Remaining: seven minutes at the regional peak. | ParallelLoadTest, CpuSchedulerTest |
 | [800](800-value-count-selects-from-empty-sample.md) | fixed | promise | Every `value_count` aggregation gets 400. | SearchPageTest |
-| [801](801-weekly-count-differs-from-opensearch.md) | open | wrong | One weekly count differed from OpenSearch's. It has not recurred, and it is unknown which system was wrong. |  |
+| [801](801-weekly-count-differs-from-opensearch.md) | fixed | wrong | No bug of Tidemark: one weekly count differed from OpenSearch's, which was wrong. | none |
 | [822](822-rebuilt-shard-stays-unmerged.md) | open | promise | A rebuilt shard cuts over unmerged, and searches get 429 for minutes. |  |
 | [840](840-icu-filter-reorders-marks-without-limit.md) | fixed | stall | An ICU token filter takes over 30 s for one document. |  |
 | [841](841-icu-transform-undercharges-ideographs.md) | fixed | stall | `icu_transform` is charged too few steps for Han text. |  |
 | [842](842-more-like-this-ignores-exhausted-budget.md) | fixed | wrong | `more_like_this` finds nothing for a document with millions of values. |  |
 | [843](843-aggregation-named-more-like-this.md) | fixed | promise | An aggregation named `more_like_this` cannot contain that query. |  |
 | [844](844-nested-object-ignores-deadline.md) | fixed | stall | A `nested` query does not check its deadline within an object. |  |
-| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with one old and one empty relay disk, and its watermark falls. The fault model excludes that, but the manual said "any disks", and is corrected. Remaining: the relays do not detect it. | `readpoint_old_and_empty_relay_disks` |
+| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with one old and one empty relay disk, and its watermark falls. The fault model excludes that, but the manual said "any disks", and is corrected. Remaining: two old disks, or an old and an empty one while home is unreachable. | `readpoint_old_and_empty_relay_disks` |
+
+## Found in 0.4.0 or since
+
+| bug | status | class | what happens | scripts |
+| --- | --- | --- | --- | --- |
+| [870](870-update-gives-rank-feature-two-values.md) | fixed | loss | An update gives a `rank_feature` a second value. The document leaves every search, and a delete by query removes it. | PartialUpdateTest, UpdateShortcutTest |
+| [871](871-standard-analyzer-changes-in-place.md) | fixed | loss | Defining an analyzer named `standard` changes the index analyzer in place. Searches miss earlier documents, and a delete by query removes them. | DefinitionUpdateTest, IndexingVersionTest |
+| [872](872-template-copy-skips-nested.md) | fixed | loss | A template's `copy_to` skips unmapped fields inside `nested`, with the same two effects. | NestedQueryTest, NestedMappingTest, MappingChangesTest |
+| [873](873-stale-match-ignores-copied-field.md) | fixed | loss | In a lagging region, a delete by query removes a document whose price no longer matches. | UpdateShortcutTest |
+| [874](874-removed-canary-revives-strict.md) | fixed | wrong | After an aborted canary whose region was removed, a field that is added in place misses saved documents. | CanaryRegionTest |
+| [875](875-zero-weight-function-drops-hits.md) | fixed | wrong | `function_score` with a weight of 0 omits its best hits. | RankingTest |
+| [876](876-noop-drops-precise-number.md) | fixed | loss | A change beyond a double's precision gets `noop`, also in a `long` or `keyword`. | PartialUpdateTest, SourceMergerTest, UpdateShortcutTest |
+| [877](877-merge-ignores-nested-mapping.md) | fixed | wrong | The merge takes paths inside `nested` for unmapped: points are erased, and a cleared value still matches. | PartialUpdateTest, UpdateShortcutTest |
+| [878](878-object-erases-geo-point.md) | fixed | wrong | `{}` or an unknown key erases a geo point. | PartialUpdateTest, UpdateShortcutTest |
+| [879](879-increment-overflows-derived-field.md) | fixed | wrong | An increment overflows a nested field, multi-field or copy target, and gets 200. | ScriptedUpdateTest, UpdateShortcutTest |
+| [880](880-replay-keeps-outdated-content.md) | open | loss | A replayed feed of partial updates turns `sold` back into `open`. Remaining: a feed without external versions. | `writes_unversioned_replay_keeps_outdated_content` FeedReplayTest, PartialUpdateTest |
+| [881](881-bulk-executes-after-429.md) | fixed | wrong | A bulk refuses an item with 429 and saves a later one, so the documented retry revives a deleted listing. | BulkRefusalOrderTest |
+| [882](882-corrupt-update-file-is-served.md) | fixed | wrong | A flipped bit in an update file gives a wrong price with status 200. Zeros give the price from before every update. | CorruptReadTest |
+| [883](883-writer-trusts-block-for-a-second.md) | fixed | wrong | Without searches, a replica trusts a block for 1 s, not 10 ms, and loses a delete for good. | CorruptReadTest |
+| [884](884-knn-write-by-query-exceeds-k.md) | fixed | wrong | A write by query with `k: 1500` writes 1,000 to 2,500 documents. | NeighborConsistencyTest |
+| [885](885-knn-subsearches-mix-replicas.md) | fixed | wrong | One response has empty `inner_hits`, short pages, and totals that contradict its buckets. | NeighborConsistencyTest |
+| [886](886-hybrid-filter-applies-after-knn.md) | fixed | wrong | The filter of `hybrid` applies after `knn`, and leaves 0 of 5 hits. | NeighborConsistencyTest |
+| [887](887-scaled-histogram-shifts-ratings.md) | fixed | wrong | A histogram of ratings as `scaled_float` has 18 of 41 buckets wrong. | RankingTest |
+| [888](888-rescore-pages-repeat-hits.md) | fixed | wrong | When `rescore` lowers scores, every page has the same hits. | RankingTest |
+| [889](889-stop-word-synonym-hides-title.md) | fixed | wrong | A synonym that begins with a stop word hides the titles with its own words. | PhraseGraphTest |
+| [890](890-day-range-at-midnight-change.md) | fixed | wrong | A local day's range is off by an hour where clocks change at midnight. | LocalDayRangeTest |
+| [891](891-nested-highlight-omitted.md) | fixed | wrong | Highlights of a `nested` query are omitted without an error. | NestedScoreTest |
+| [892](892-nested-scores-differ.md) | fixed | wrong | `nested` scores a repeated term once, and an unindexed boolean by BM25. | NestedScoreTest |
+| [893](893-recover-trusts-first-report.md) | fixed | loss | `recover` ends the hold without an export, and exits with 0, if the region with the later writes reconnects meanwhile. | RegionEvidenceTest |
+| [894](894-recover-ignores-added-region.md) | fixed | loss | It does so too if the surviving region is newer than the backup. | RegionEvidenceTest |
+| [895](895-newer-export-loses-during-hold.md) | fixed | loss | During a hold, an older export's rows win over a newer one's. | ExportTargetTest |
+| [896](896-log-export-stops-at-corrupt-entry.md) | fixed | loss | `export --data-dir` ends at a corrupt entry with exit code 0, and lacks 16 of 20 writes. | HomeRoleTest |
+| [897](897-replaced-home-serves-backup.md) | fixed | wrong | After the documented restore, home's region serves deleted listings as fresh for the whole hold. | WriteHoldReadTest, CandidateSelectorTest, BackupIT |
+| [898](898-recover-omits-deleted-indexes.md) | open | loss | Deleted indexes lose their later writes or vanish, and a purged one returns. Remaining: `export` and `load` by hand do not cover deleted indexes. | CatalogRecoveryTest, BackupIT |
+| [899](899-recover-reverts-canary-region.md) | fixed | leak | A canary region reverts, and returns its hidden field. | CatalogRecoveryTest |
+| [900](900-export-lacks-indexing-version.md) | fixed | loss | The indexing version is not exported: saved documents are rejected, or a rebuild is silently undone. | CatalogRecoveryTest |
+| [901](901-recover-fails-after-in-place-change.md) | fixed | stall | After a synonym edit or a new field, `recover` fails, and all writes stay refused. | CatalogRecoveryTest, BackupIT |
+| [902](902-recover-refused-in-old-region.md) | fixed | stall | It fails through every region, with a false reason, while the survivor runs 0.3.0. | RecoverCommandTest |
+| [903](903-load-keeps-removed-threshold.md) | fixed | promise | A removed slow log threshold returns. | ExportTargetTest |
+| [904](904-fence-takes-only-direct-link.md) | fixed | loss | The fence takes only the direct link, so an old home that reconnects through a third region keeps confirming writes. | TopologyGossipTest, LogMembershipTest |
+| [905](905-two-homes-lose-saved-update.md) | open | loss | Both homes confirm writes during the cut, and `load` rejects the old home's `sold`. | `operator_two_homes_lose_saved_update` |
+| [906](906-newer-index-loses-identity.md) | open | loss | An index that is newer than the backup loses its identity: a delete is lost, or two indexes merge. Remaining: a fenced node's export still merges into another index of that name, if home has purged the recovered copy or a client created it before `recover`. | CatalogRecoveryTest, ExportTargetTest |
+| [907](907-restarted-old-home-never-rejoins.md) | fixed | stall | An old home that restarts during the cut never joins the new one. | TopologyGossipTest |
+| [908](908-pipeline-skips-changes.md) | fixed | loss | The documented `tidemark changes` pipeline skips 280 of 300 deletes after a stop. | `changes_pipeline_crash_skips_changes` ChangesCommandTest, ChangeFeedIT |
+| [909](909-listing-restart-misses-deletes.md) | fixed | wrong | A restart or a cutover during `--from-start` misses deletes for good. | `changes_from_start_restart_misses_deletes` ChangeFeedIT |
+| [910](910-hidden-field-change-keeps-cursor.md) | fixed | wrong | After a hidden field is shown again, a consumer keeps its old value, and gets no 410. So it does after an abort. | ChangeFeedIT |
+| [911](911-trigger-inverts-changes.md) | fixed | wrong | The PostgreSQL trigger inverts two changes of one statement, so a sold listing stays on sale. | ClientExamplesIT |
+| [912](912-load-ignores-number-format.md) | fixed | wrong | `load` indexes the `scaled_float` price `1.250` as 1.25 under `--decimal-separator comma`. | SourceConverterTest |
+| [913](913-load-ignores-date-options.md) | fixed | wrong | `load` ignores its date options if the mapping has a `format`: `20240131` becomes 1970. | SourceConverterTest |
+| [914](914-changes-alters-surrogate.md) | fixed | wrong | `tidemark changes` prints `?` for an unpaired surrogate. | `changes_command_alters_unpaired_surrogate` ChangeFeedIT |
+| [915](915-migration-rounds-null-value.md) | fixed | wrong | The migration guide rounds a large `null_value`. | MigrationGuideTest |
+| [916](916-rejected-row-blocks-outbox.md) | fixed | stall | One rejected row stops the PostgreSQL feed for good. | ClientExamplesIT |
+| [917](917-listing-refuses-large-documents.md) | fixed | promise | `--from-start` cannot print documents of 60 kB. | ChangeFeedIT |
+| [918](918-disk-replacement-shortens-retention.md) | open | promise | Replacing the relays' disks one at a time expires cursors within retention. Remaining: an emptied log node that is alone in its region copies no retained log. | RetainedLogCopyTest, RelayLogReadTest |
+| [919](919-distance-sort-refuses-ignore-unmapped.md) | fixed | promise | Hibernate's sort by distance gets 400. | SortValuesTest |
+| [920](920-revoked-key-waiting-write.md) | open | loss | A write or `DELETE /index` that waits for a leader executes over 10 s after its key's revocation. Remaining: a write that has reached a paused or unreachable leader can still be saved within its timeout. | RoutingHomeClientTest, CatalogChangeResendTest, WriteForwarderTest, BulkRefusalOrderTest |
+| [921](921-template-copies-hidden-field.md) | fixed | leak | A template's `copy_to` gives a `read` key a hidden, unmapped field. | HiddenFieldsTest, RebuildTest |
+| [922](922-script-error-reveals-hidden-number.md) | open | leak | Script errors give a `write` key the exact value of a hidden number. Remaining: a `write` key can bisect a hidden number by whether an increment overflows, and the change feed can confirm a guess. | ScriptedUpdateTest |
+| [923](923-removed-node-keeps-access.md) | open | leak | A removed node's certificate keeps full access. | `security_removed_node_keeps_access` |
+| [924](924-empty-key-file-revokes-keys.md) | open | stall | An `api-keys.txt` that is empty during a copy revokes every key. Remaining: a copy that pauses exactly at the end of a line revokes the later keys until it ends. | KeyReloadTest |
+| [925](925-errors-repeat-control-characters.md) | fixed | promise | Commands print control characters of their input, and echo a key in a refused `--url`. | ErrorOutputTest |
+| [926](926-distinct-terms-crash-loop.md) | fixed | crash | Saved documents with many distinct terms end every node, again at each restart. | OversizedBuffersTest |
+| [927](927-nested-tokens-crash-loop.md) | fixed | crash | So do saved documents with many nested tokens. | OversizedBuffersTest |
+| [928](928-nested-clauses-exhaust-heap.md) | fixed | crash | One search with many `nested` clauses ends index nodes, also with 4 GB. | NestedMemoryTest |
+| [929](929-nested-terms-exhaust-heap.md) | fixed | crash | `terms` inside `nested` builds a hash set for each shard. | NestedMemoryTest |
+| [930](930-more-like-this-exhausts-heap.md) | fixed | crash | `more_like_this` keeps every candidate term for each shard. | TermExpansionsTest |
+| [931](931-consumers-exhaust-heap.md) | fixed | crash | 200 consumers at different positions of the feed end a gateway's node. | ChangeCacheMemoryTest |
+| [932](932-response-cache-retains-definitions.md) | fixed | crash | The response cache leaks one definition per catalog change. | ResponseCacheTest |
+| [933](933-stalled-point-retains-catalogs.md) | fixed | crash | Catalog changes during a stalled read point end a voting relay, again at a restart. | RegisterStoreTest |
+| [934](934-json-keys-exhaust-heap.md) | fixed | crash | Long, distinct JSON keys stay in Jackson's symbol table, and end gateways or log nodes. | NameBoundedJsonFactoryTest |
+| [935](935-attribute-path-scan-stalls-writes.md) | fixed | stall | One update of a dotted counter stops all writes for 27 s. | AttributePatchTest |
+| [936](936-script-statements-stall-writes.md) | fixed | stall | Scripts of 32 statements on a large document stop them for 10 s. | ExpensiveWriteTest |
+| [937](937-synonym-change-blocks-transport.md) | open | stall | The first search after a synonym edit compiles on the transport's thread, and the node counts as down. | `stress_synonym_change_blocks_transport` |
+| [938](938-icu-definition-stalls-region.md) | open | stall | ICU sets escape the step limit, and stall every index for 14 s. | `stress_icu_definition_stalls_region` |
+| [939](939-nested-patterns-outlast-timeout.md) | open | stall | Field patterns inside `nested` ignore the timeout. | `stress_nested_patterns_outlast_timeout` |
+| [940](940-repeated-scroll-leaks-points.md) | fixed | stall | A scroll with `max_lag` leaks points in time, until the region refuses all. | RepeatedReadTest |
+| [941](941-repeated-read-keeps-memory.md) | fixed | stall | An `_msearch` beside an unavailable index takes all request memory, and other clients get 429. | RepeatedReadTest |
+| [942](942-cut-link-and-dead-node-elect-no-leader.md) | open | stall | With 2+2+1, one dead node and one cut link leave a connected majority without a leader. | `homelog_cut_link_and_dead_node_elect_no_leader` |
+| [943](943-spare-with-later-term-blocks-drain.md) | open | stall | After a power loss, a spare or joining node has a later term, and is never admitted. | `homelog_spare_with_later_term_blocks_drain` `homelog_joining_node_with_later_term_stays_out` |
+| [944](944-failed-disk-is-never-replaced.md) | open | stall | A node whose disk has failed is never replaced. | `homelog_failed_disk_is_never_replaced` |
+| [945](945-added-log-node-gives-home-half.md) | open | stall | `cluster add` turns 2+2+1 into 3+2+1, which does not survive the loss of home. | `operator_added_log_node_gives_home_half` |
+| [946](946-home-loss-during-replacement-blocks-move.md) | open | stall | After the loss of home during a replacement, `move-home` does not end. | `homelog_home_loss_during_replacement_blocks_move` |
+| [947](947-split-votes-delay-failover.md) | open | promise | The loss of home can take over 3 s. The control has failed too, at 3.5 s and 50% CPU. | `homelog_split_votes_delay_failover` |
+| [948](948-reboot-during-cut-stops-writes.md) | open | stall | A power loss of home during a cut stops writes. 0.3.0 resumed. | `homelog_reboot_during_cut_stops_writes` |
+| [949](949-index-creation-excludes-cut-off-region.md) | open | stall | Creating the only index raises the cluster version past a cut-off region of 0.3.0. | `upgrade_index_creation_excludes_cut_off_region` |
+| [950](950-unreadable-commit-state-never-heals.md) | fixed | stall | One bad sector in `commit.state` keeps a replica failed for good. | DiskErrorTest |
+| [951](951-point-in-time-fails-during-move.md) | open | stall | Scrolls, points in time and writes by query get 503 while a shard moves. | `region_point_in_time_fails_during_move` |
+| [952](952-definition-change-blocks-restart-in-catch-up.md) | open | stall | After a restart in a catch-up, an index whose definition changed gets 503 until it ends. | `readpoint_definition_change_blocks_restart_in_catch_up` |
+| [953](953-restore-beside-hung-disk-stalls-region.md) | open | stall | Restoring an index beside a hung disk stalls every index for 10 s. | `readpoint_restore_beside_hung_disk_stalls_region` |
+| [954](954-power-loss-during-replacement-stops-reads.md) | open | stall | A cut-off region that loses power during a relay's replacement serves nothing. Simulation seed 2000703633 shows it too. | `storage_power_loss_during_replacement_stops_reads` |
+| [955](955-query-conflicts-with-unread-attribute.md) | fixed | promise | With four query types, an increment of an unread counter ends a write by query with 409. | QueryFieldsTest |
+| [956](956-readded-region-lowers-generation.md) | fixed | promise | A region's generation falls when it is removed and added again. | CanaryRegionTest |
+| [957](957-slow-log-omits-searches.md) | open | promise | The slow log omits every `_msearch`, and searches whose client has left. | `monitoring_slow_log_omits_searches` |
+| [958](958-slow-searches-omit-recent.md) | open | promise | `/_slow_searches` is empty although a recent search was slow. | `monitoring_slow_searches_omit_recent` |
+| [959](959-no-leader-alert-fires-with-leader.md) | open | promise | The alert "every write fails" fires when one gateway dies. | `monitoring_no_leader_alert_fires_with_leader` |
+| [960](960-status-page-search-fails-on-nested.md) | open | promise | The status page's search fails on an index with a nested field. | `monitoring_status_page_search_fails_on_nested` |
+| [961](961-cancel-drain-refuses-drained-node.md) | open | promise | `cancel-drain` gets 400 once `drain` has returned. | `operator_cancel_drain_refuses_drained_node` |
+| [962](962-command-refuses-documented-options.md) | open | promise | `rebuild` refuses `--setting sort=null`, and options beside `--file`. | `rebuild_command_refuses_documented_options` |
+| [963](963-factor-of-nested-path.md) | fixed | promise | `field_value_factor` of a `nested` path gets 500, and reads internal fields. | NestedScoreTest |
+| [964](964-price-change-moves-document.md) | open | promise | After the upgrade, a first price change can move a document in `_doc` order. | `upgrade_price_change_moves_document` |
+| [965](965-health-reports-version-before-reads.md) | open | promise | Health shows version 0.4 before that gateway accepts its features. | `upgrade_health_reports_version_before_reads` |
+| [966](966-nested-exists-omits-objects.md) | fixed | loss | `exists` of an object inside `nested` omits matches, and a delete by query removes them. | NestedQueryTest |
+| [967](967-restore-revives-strict.md) | fixed | loss | Restoring an index with a held region revives `dynamic: strict` and a forbidden rollback. A delete by query then removes a non-match. | CanaryRegionTest |
+| [968](968-retried-delete-removes-relisting.md) | fixed | loss | A retried versioned delete, which the manual calls safe, removes a confirmed relisting. 0.3.0 answered 409. | FeedReplayTest, WriteRulesTest |
+| [969](969-query-refusal-repeats-increments.md) | fixed | wrong | `_update_by_query` says "repeat the request" after it has saved increments, and the retry doubles them. | DeleteByQueryConditionTest, DeleteByQueryTest |
+| [970](970-corrupt-spill-file-is-committed.md) | fixed | wrong | A bit that changes in a spill file enters a segment for good. | SpillFileTest, CorruptReadTest |
+| [971](971-recover-trusts-replaced-relays.md) | fixed | loss | And if that region has replaced its relays since the backup. | RegionEvidenceTest |
+| [972](972-truncated-export-ends-hold.md) | fixed | loss | A truncated or altered export loads with exit code 0 and ends the hold: 90 of 100 sold listings return. | ExportChecksumTest, BackupIT |
+| [973](973-highest-export-is-deposed-leader.md) | fixed | loss | The manual's "highest `seq_no`" selects a deposed leader's export, which lacks saved writes. | ExportChecksumTest, RegionEvidenceTest, BackupIT |
+| [974](974-load-drops-external-version.md) | fixed | wrong | A load at cluster version 0.3 drops external versions, so the next `sold` gets 409. | CatalogRecoveryTest, ClusterVersionTest |
+| [975](975-recover-omits-cluster-settings.md) | fixed | promise | Cluster settings revert without a message, and a region loses a copy. | CatalogRecoveryTest, RecoveryPlanTest |
+| [976](976-fence-misses-added-log-nodes.md) | fixed | loss | Log nodes that are newer than the backup are never fenced, and both homes can be green. | TopologyGossipTest, LogMembershipTest |
+| [977](977-load-null-row-deletes-document.md) | fixed | loss | A `load` row with `"_source": null` deletes a document that the API wrote. 0.3.0 rejected the row. | WriteRulesTest |
+| [978](978-new-path-in-many-indexes-stalls-writes.md) | open | stall | One bulk with a new key in 200 indexes stops them for 37 s. | `stress_new_path_in_many_indexes_stalls_writes` |
+| [979](979-transient-read-error-deletes-commit.md) | fixed | stall | One transient read error deletes the only intact commit. | DiskErrorTest |
+| [980](980-failed-sync-retried-by-second-commit.md) | fixed | stall | A second commit repeats a failed sync, and counts as durable. | DiskErrorTest |
+| [981](981-lost-home-hides-received-writes.md) | open | promise | A region that loses home hides writes that it has received. | `readpoint_lost_home_hides_received_writes` |
+| [982](982-query-omits-min-watermark.md) | fixed | promise | Writes by query return no `X-Tidemark-Min-Watermark`. | DeleteByQueryTest |
+| [1000](1000-counter-starves-deferred-update.md) | fixed | stall | A view counter starves every other update of a listing with expensive analysis. | ExpensiveWriteTest |
+| [1001](1001-setting-acknowledged-before-served.md) | open | promise | `PUT _settings` is acknowledged before the region serves it. | `readpoint_setting_acknowledged_before_served` |
+| [1002](1002-month-retention-purges-after-minute.md) | fixed | loss | `deleted_retention: 1M` purges a deleted index after a minute. | MonthUnitTest |
+| [1003](1003-cumulative-patch-overloads-link.md) | fixed | promise | A job of increments overloads a link, because flow control ignores the size of their records. | AttributeUpdateCostTest |
+| [1010](1010-abandoned-bulk-revives-deleted.md) | open | loss | An abandoned bulk executes after the feed's later, confirmed delete. Remaining: a killed or cut-off gateway cancels nothing. | `feed_abandoned_bulk_revives_deleted --kill-gateway` BulkRefusalOrderTest, DeleteByQueryTest |
+| [1011](1011-load-merges-rows-without-id.md) | fixed | loss | `load` merges the rows whose id is `NULL` or a rounded number. | SourceConverterTest |
+| [1012](1012-load-rounds-numbers.md) | fixed | wrong | `load` saves rounded numbers. | SourceConverterTest |
+| [1013](1013-load-moves-year-to-future.md) | fixed | wrong | `--date-format dd.MM.yy` reads 99 as 2099. | SourceConverterTest |
+| [1014](1014-stop-drops-waiting-consumers.md) | open | promise | A stopping gateway drops a waiting request without a response. Remaining: a request for health that waits longer than 15 s. | GatewayRoleTest |
+| [1015](1015-load-ignores-gzip-member.md) | fixed | loss | `load` exits with 0 after half of a damaged gzip file. | DocumentReaderTest |
+| [1016](1016-repeated-page-gets-413.md) | fixed | promise | A repeated page of changes keeps its memory, and gets 413. | PageReservationTest |
+| [1020](1020-recover-skips-gap-of-lagging-region.md) | open | loss | `recover --allow-missing-deletes` discards writes that a reachable region serves. Remaining: an `export` by hand, while home is down, names no region that serves more. | IndexExportTest |
+| [1021](1021-recover-omits-writes-during-reseed.md) | open | loss | `recover` omits the writes that were saved during an unfinished re-seed. Remaining: the writes of a re-seed's first seconds cannot be exported; `recover` says so. | IndexExportTest, HistoryTest |
+| [1022](1022-recover-fails-during-home-backfill.md) | fixed | stall | `recover` fails while the restored home's region backfills. | RegionEvidenceTest |
+| [1023](1023-recover-drops-announced-filter.md) | fixed | leak | `recover` drops a rebuild whose `_source` filter every region applies. | CatalogRecoveryTest, CanaryRegionTest |
+| [1024](1024-repeated-recover-ends-hold.md) | fixed | loss | A repeated `recover` ends the hold without its exports. | RegionEvidenceTest |
+| [1030](1030-unchanged-updates-stall-writes.md) | fixed | stall | A bulk of `noop` updates on a large document stops all writes. | ExpensiveWriteTest |
+| [1060](1060-feed-unavailability-promises.md) | fixed | promise | `changes` does not retry a gateway at its start. | ChangesCommandTest |
+| [1061](1061-load-misreads-dates.md) | open | wrong | `load` sends a date without separators as epoch milliseconds. Remaining: a JSON number such as 20240131 is read as epoch milliseconds. | SourceConverterTest |
+| [1100](1100-listed-neighbors-multiply-cpu.md) | fixed | stall | After the fix of 885, listed neighbors cost six times an exact scan. | NeighborConsistencyTest, VectorSearchTest |
+| [1101](1101-stored-minutes-overflow-as-months.md) | fixed | promise | After the fix of 1002, a stored retention overflows. | MonthUnitTest |
+| [1102](1102-stop-word-acronym-hides-title.md) | open | wrong | The synonym of a stop word is required in place of the query's own word. Remaining: a synonym of one word. | PhraseGraphTest |
+| [1103](1103-scaled-histogram-fine-interval.md) | fixed | wrong | A histogram interval finer than the scale shifts values. | RankingTest |
+| [1110](1110-cleared-path-error-confirms-hidden-value.md) | fixed | leak | After the fix of 288, an error confirms a guess of a hidden value. | ScriptedUpdateTest |
+| [1111](1111-dotted-key-moved-into-null.md) | fixed | loss | After the fix of 288, a dotted key that was moved into a null is erased. | PartialUpdateTest, ScriptedUpdateTest, DottedPathResolverTest |
+| [1112](1112-object-assignment-refused.md) | fixed | promise | After the fix of 288, a script's assignment is refused beside a longer key. | ScriptedUpdateTest |
+| [1120](1120-restored-home-resumes-rebuild.md) | open | leak | A restored home finishes the backup's aborted rebuild during the hold, and a hidden field returns. | `operator_restored_home_resumes_rebuild` |
+| [1121](1121-recover-keeps-ended-rebuild.md) | open | stall | `recover` does not repeat an abort or the deletion of a previous generation, so home rejects saved documents and the hold stays. | `operator_recover_keeps_ended_rebuild` |
+| [1140](1140-replayed-feed-revives-deleted-across-upgrade.md) | open | wrong | Across the upgrade from 0.4.0, a replayed feed revives a deleted listing. Remaining: an id that was deleted before cluster version 0.5. | `upgrade_replayed_feed_revives_deleted` WriteRulesTest |
+| [1141](1141-stopped-consumer-outlives-lock.md) | fixed | wrong | A consumer of `changes --exec` outlives its lock. | `changes_stopped_consumer_outlives_lock` |
+| [1142](1142-trigger-needs-update-privilege.md) | fixed | wrong | After the fix of 911, the PostgreSQL trigger needs the UPDATE privilege, and records a delete under a row policy. | `postgresql_trigger_needs_update_privilege` |
+| [1143](1143-gzip-bulk-drops-later-member.md) | open | loss | A gzipped bulk whose later member has a damaged header gets 200 without its later items. | `writes_gzip_bulk_drops_later_member` |
+| [1144](1144-accepts-rounded-copies-and-null-ids.md) | open | wrong | `load` saves a fraction that an integer sub-field or `copy_to` target truncates. | `load_accepts_rounded_copies_and_null_ids` |
+| [1145](1145-accepts-rounded-copies-and-null-ids.md) | open | loss | `load` merges rows whose id is `NaN`, `Null`, `#REF!`, or `"NULL"` in NDJSON. | `load_accepts_rounded_copies_and_null_ids --ids` |
 
 ## Limits for which no fix is known
 
@@ -418,12 +570,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | Every copy of a shard has a full disk while another index advances: 503 (77). | A region has one watermark, its answers are exact, and the other index must stay within 3 s. | |
 | The leader of three log nodes fails while a follower catches up: writes wait (67). | A majority must have the log before it saves more. | |
 | In a document of 0.1.0 with over 16,000,000 tokens, the oversized fields are unsearchable on every replica (17). | Indexing them could exhaust the heap. | |
-| Home loses most log disks, and its clock is behind the lost history: a cut-off region meets a bare `_seq_no` as `min_watermark` with that history (296). | The number names no history. `X-Tidemark-Min-Watermark` does. | `operator_min_watermark_met_by_lost_history --clock-set-back` |
-| After a rollback of home, only a cut-off region has the lost writes: no write hold begins (299). | Home cannot tell that from a power loss beside an ordinary cut. | |
-| A replayed unversioned write outlasts the versioned index operation that follows it (286). | Home cannot tell that from a new write and a retry, where the write must win. | |
-| A node needs over 3 s to analyze one document at the step limit (141). | Flow control cannot divide a document. | |
 | Memory changes after its checksum was verified. | A check cannot follow every read. | |
-| A removed node's certificate works until the CA is replaced. | A choice: a drained gateway must answer until it is stopped. | `security_removed_node_keeps_access` |
 
 ## Tests that are still too lenient
 
@@ -443,7 +590,6 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 Suspected losses and wrong answers come first. Most are from reading.
 
 - One node that returns with a later term may set a needless mark (272).
-- A rebuild that indexes more of a hidden field, as by removing a masking normalizer, needs no confirmation (291).
 - After rolled-back disks, if both histories have a catalog at one position, a relay may take a replica's lost tick for its own (275). The entries of 331 and 406 end with further leads.
 - `export` cannot read a restored index from a region that has not finished its backfill. `load` does not repeat a restore that home has lost; it fails and says so (282).
 - An abandoned index change is still executed late if it waited inside a proxy, or on a paused machine (265). A deleted index can be restored, except at cluster version 0.3 (282).
@@ -459,7 +605,6 @@ Suspected losses and wrong answers come first. Most are from reading.
 - A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. File mappings still rose with 900 replicas. Updates of one expensive document got 429 for 281 of 300 bulk items.
 - During a rolling upgrade, a region that missed a rollback may not switch until its index nodes are upgraded (169, 232). After the restore of a mixed cluster, the node of 0.2.0 was not healthy within 45 s (seen once).
 - Not measured: 30,000 writes/s; the cost of the new flow control and CPU shares at peak load; the scan of sources for field patterns in a large generation of indexing version 1 or 2. The demo is untried on 5 to 11 cores.
-- By reading, `export --data-dir` stops without an error at a corrupt entry in the middle of the open Raft segment ([final-promise-check](../final-promise-check.md)). In one run there, a log node with an old disk had not recovered after 31 s.
+- In one run of the [final promise check](../final-promise-check.md), a log node with an old disk had not recovered after 31 s.
 - In one restore in another region, before the fix of 701, one old log node had not logged its fence after 30 s ([final-fix-test](../final-fix-test.md)).
-- A dynamic template's `copy_to` skips unmapped fields inside a `nested` object ([last-features-test](../last-features-test.md)).
 - A log node that `cluster replace` removes logs an ERROR about its stopped Raft server ([manual-test](../manual-test.md)).
