@@ -890,3 +890,20 @@ Not yet read by a second reader.
 | `DottedPathResolverTest` | The property test compares all values exactly again. It accepts "cannot clear" only for a null or an empty array above a remaining scalar, and requires it where nothing else is at that path. The rows for a moved key, for "cannot set" and for an array of objects expect both keys, as in 0.4.0. |
 | `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay` | The second pass is an expected failure (bugs 288 and 880). |
 | `UpdateShortcutTest` | A null at an unmapped path that is already null has a rule of its own, which is expected to fail. The seeds and the other rules are unchanged. |
+
+## A third region for rebooted log nodes
+
+Since the fix of [501](bugs/501-second-home-is-never-fenced.md), rebooted log nodes wait for another region, so five scripts could not finish their set-up. Their checks, limits and faults are unchanged.
+
+| script | change |
+| --- | --- |
+| `operator_min_watermark_after_rollback`, `readpoint_region_follows_restored_history --rollback`, `readpoint_unmarked_rollback`, `homelog_lagging_node_leads_after_rollback` | A third region is killed before the snapshot, and starts once no holder of a lost write is reachable. It reports the topology, and knows nothing of the lost history. |
+| `readpoint_home_reboot_blocks_region` | A third region runs throughout. |
+
+`HomeRoleTest.restoresABackupOnAMajorityAndCopiesItToAnEmptyNode` now also requires the restore to rank above an earlier one whose clock was a day ahead.
+
+## Second readers' verdicts on the changes for 0.5.0
+
+- **Accepted:** `RankingComparison` once it was narrowed, `SegmentSuccessorTest`, `RestartedReplicaTest`, and the changed tests of definitions, partial updates, feeds and `recover`.
+- **Found weaker, and restored:** `DottedPathResolverTest`, `IndexExportTest`, and `WriteRulesTest` at cluster version 0.4.
+- **Not yet read:** the three tests of the undone part of 288, the five scripts with a third region, the changes for reads during a write hold, and `feed_campaign`.

@@ -9,6 +9,33 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
   A † marks a race or a thin timing margin, where one pass proves nothing.
 - Scripts and entries cite [promises](promises.md) by id, such as BR-02.
 
+## Status
+
+Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were found since. 69 are open:
+
+| class | open |
+| --- | --- |
+| loss | 299, 501, 880, 898, 905, 906, 920, 1010, 1020, 1021, 1143, 1145 |
+| wrong | 285, 288, 296, 297, 860, 1061, 1102, 1140, 1144 |
+| leak | 540, 922, 923, 1120 |
+| stall | 67, 75, 77, 81, 141, 151, 924, 937 to 939, 942 to 946, 948, 949, 951 to 954, 978, 1121 |
+| promise | 84, 257, 303, 304, 701, 820 to 822, 918, 947, 957 to 962, 964, 965, 981, 1001, 1014 |
+
+**Fixes that lack a step.** These count as `fixed` in the tables, but are not done:
+
+- No independent tester has tried 520, 894, 895, 902, 903, 907, 914 to 916, 919, 925, 931, 933, 935, 955, 971, 974 to 976, 980, 1003, 1016, 1023, 1024, 1030, 1060, 1100, 1101, 1103, 1110 to 1112, 1141 or 1142.
+- A tester has only read 350, 882, 883, 892, 897, 927, 930, 932, 934, 941, 963 and 970.
+- The tests of 350, 897, 902 and 1016 were never seen to fail without their fix. 1100, 1141 and 1142 have a script, but no Java test.
+
+**Open bugs that lack a step.**
+
+- No work has begun on the losses, wrong answers and leaks 296, 297, 299, 905, 923, 1120 and 1143 to 1145. 860 has an [unmerged patch](860-ask-home-first.patch).
+- The remainders of 297, 501, 820, 822, 898, 906, 1020 and 1021 have no expected failure. The scripts that were added for open bugs have not run on 0.5.0.
+- The entry of 948 argues that no fix is possible without reopening 501. It has had no second reader.
+
+**Not run on 0.5.0:** the whole set of scripts, the recovery fuzzer, the five-region campaigns, the simulation's 20,000 seeds, `bin/test` without root, and any benchmark of the fixes' cost.
+About 27 scripts use `reseed --before-load`, `export`, `load` or `recover`, and may assume the behaviour of 0.4.0. Four of the five scripts that [gained a third region](../test-changes.md#a-third-region-for-rebooted-log-nodes) have not finished a run.
+
 ## Lost data, wrong answers and leaks
 
 | bug | status | class | what happens | scripts |
@@ -193,7 +220,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [153](153-permit-wait-scrubs-replicas.md) | fixed | promise | Caused by the fix of 53: each wait for a permit checksums whole replicas, unpaced. | `limits_permit_wait_scrubs_replicas` |
 | [154](154-errors-quote-excluded-fields.md) | fixed | leak | The errors of a rebuild and of an update quote the value of an excluded field. | `security_rebuild_error_quotes_excluded_field` |
 | [155](155-preview-indexes-hidden-field.md) | fixed | leak | A preview returns the values of a hidden field that only its generation indexes. | `security_preview_returns_unindexed_values` |
-| [156](156-abandoned-delete-at-paused-gateway.md) | fixed | loss | A `DELETE /index` that its client abandoned at a paused, busy gateway deletes the recreated index. Later also: Writes at a paused gateway execute after their `timeout`, and reopen sold listings. | `rebuild_abandoned_delete_at_paused_gateway` † HttpServerTest, DeleteByQueryTest, WriteForwarderTest |
+| [156](156-abandoned-delete-at-paused-gateway.md) | fixed | loss | A `DELETE /index` or a write that its client abandoned at a paused gateway executes later: it deletes the recreated index, or reopens a sold listing. | `rebuild_abandoned_delete_at_paused_gateway` † HttpServerTest, DeleteByQueryTest, WriteForwarderTest |
 | [157](157-directory-sync-ignored.md) | fixed | promise | A replica takes its commits for durable although the sync of their directory failed. | `region_failed_directory_sync_ignored` |
 | [158](158-large-definition-not-rebuilt.md) | fixed | promise | A definition over 2 MB can be created, but not rebuilt. | `rebuild_large_definition_refused` |
 | [159](159-preview-refused-after-correction.md) | fixed | promise | Caused by the fix of 118: a ready region refuses previews for a document that has been corrected. | `rebuild_preview_refused_after_correction` |
@@ -322,16 +349,16 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 | bug | status | class | what happens | scripts |
 | --- | --- | --- | --- | --- |
-| [282](282-late-delete-destroys-recreated-index.md) | fixed | loss | A late `DELETE /index` destroys the recreated index. Later also: A delayed `DELETE /index` deletes the recreated index, and its restore omits the aliases. | CatalogChangeResendTest, HttpServerTest, DocumentStoreTest, DeletedIndexTest, RebuildIT |
+| [282](282-late-delete-destroys-recreated-index.md) | fixed | loss | A delayed `DELETE /index` deletes the recreated index, and its restore omits the aliases. | CatalogChangeResendTest, HttpServerTest, DocumentStoreTest, DeletedIndexTest, RebuildIT |
 | [283](283-delete-by-query-follows-moved-alias.md) | fixed | loss | A gap in the fix of 259: `_delete_by_query` through a moved alias empties the wrong index. | none |
 | [284](284-delete-by-query-ignores-changed-analysis.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` deletes by the old analysis in a region that awaits its cutover. | none |
 | [285](285-update-consumes-external-version.md) | open | wrong | A counter update consumes the database's next version, so the sale's delete gets 409. Remaining: a document that 0.3.0 updated more than once without a version can still refuse the database's next versions with 409. | `upgrade_earlier_updates_block_versioned_delete`; fixed part: FeedReplayTest |
-| [286](286-replay-revives-listing.md) | fixed | wrong | A replayed upsert outranks the versioned delete after it. Later also: A replayed update outlives the versioned write after it. `_update` refuses the external version that would prevent this. | FeedReplayTest WriteRulesTest |
+| [286](286-replay-revives-listing.md) | fixed | wrong | A replayed upsert or update outranks the versioned write or delete after it. | FeedReplayTest WriteRulesTest |
 | [287](287-write-before-load-revives-deleted-document.md) | fixed | loss | After a restore, one update before `load` revives a deleted document. | none |
 | [288](288-update-keeps-other-spelling.md) | open | wrong | An update with another spelling of a path keeps the old value. Remaining: an unmapped dotted key stays if its parent is cleared while already null, gets an array or an object of a script, or is cleared with a hidden field. | none; fixed part: PartialUpdateTest |
 | [289](289-update-merges-geo-point.md) | fixed | wrong | An update merges a geo point like an object. | PartialUpdateTest |
 | [290](290-flushed-store-loses-rollback-mark.md) | fixed | wrong | A rollback loses its mark if the store is flushed before the first epoch, and a deleted document is back. | HomeRoleTest |
-| [291](291-generation-reveals-hidden-field.md) | fixed | leak | A preview, a rollback or a region that awaits its cutover reveals a hidden field. Later also: Four kinds of rebuild expose a hidden field without a confirmation. So does the first one after the upgrade, inside `nested`. | HiddenFieldsTest, RebuildTest, DefinitionUpdateTest |
+| [291](291-generation-reveals-hidden-field.md) | fixed | leak | A preview, a rollback, a region that awaits its cutover, or one of five kinds of rebuild reveals a hidden field. | HiddenFieldsTest, RebuildTest, DefinitionUpdateTest |
 | [292](292-extreme-value-fails-histogram.md) | fixed | promise | One extreme number or date fails every search with a histogram. | none |
 | [293](293-election-races-with-vote.md) | fixed | loss | An election can overwrite a stored vote, or win after it has ended. | ElectionLockTest |
 | [294](294-skipped-writes-are-silent.md) | fixed | wrong | `skip_writes_to_deleted` silently drops the edits of a feed that sends a delete and an upsert. | ApiContractIT |
@@ -351,7 +378,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [332](332-deletion-passes-later-cutover.md) | fixed | stall | The deletion of one index moved the read point past another's later cutover to a lost shard. | none |
 | [340](340-partial-point-erases-location.md) | fixed | loss | An update of a part of a geo point erases the location. | PartialUpdateTest |
 | [341](341-null-erases-longer-key.md) | fixed | loss | A null for the unmapped key `9` erases the key `9.5`. | PartialUpdateTest |
-| [350](350-reseed-before-load-revives-deleted-document.md) | fixed | promise | Between the re-seed and `load`, every region serves deleted documents. Later also: So does every region after `reseed --before-load`, with fields that were hidden. |  |
+| [350](350-reseed-before-load-revives-deleted-document.md) | fixed | promise | Between a re-seed and `load`, every region serves deleted documents and fields that were hidden. | WriteHoldReadTest |
 | [351](351-load-omits-alias-of-restored-index.md) | fixed | loss | `load` ends the write hold without the alias of a restored index. | none |
 | [370](370-epoch-met-without-write.md) | fixed | wrong | A `min_watermark` with an epoch is met by a history that has lost its write. | FreshnessDemandTest |
 | [371](371-drain-of-live-relay-ends-wait.md) | fixed | wrong | After a rollback of home, the drain of a live relay ends the wait for a dead one. | HomeFloorTest |
@@ -374,7 +401,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [455](455-voters-alternate-refusing-pre-votes.md) | fixed | stall | Two voters took turns at refusing a pre-vote. | LogRegionsIT |
 | [456](456-minority-raises-its-term.md) | fixed | stall | A minority raised its term, and deposed the leader after the heal. | LogMembershipTest |
 | [457](457-return-home-aborts-an-admission.md) | fixed | stall | The return of the leadership aborted the admission of a log node. | LeadershipPolicyTest |
-| [465](465-outdated-export-begins-reseed.md) | fixed | loss | An outdated export ends the write hold, and the re-seed discards later writes. Later also: An outdated export ends the hold, and the re-seed discards later writes. | ExportTargetTest RegionEvidenceTest |
+| [465](465-outdated-export-begins-reseed.md) | fixed | loss | An outdated export ends the write hold, and the re-seed discards later writes. | ExportTargetTest RegionEvidenceTest |
 | [466](466-noop-ends-loss-detection.md) | fixed | wrong | After a rollback, a `noop` prevents the write hold, so a deleted document returns. | LostWriteDetectorTest |
 | [467](467-load-awaits-region-without-read-point.md) | fixed | stall | After a lost majority, `load` times out and does not end the write hold. | ExportTargetTest |
 | [468](468-partial-point-erases-points-in-array.md) | fixed | loss | Under `ignore_malformed`, a partial geo point erases that part of every point in an array of objects. | DottedPathResolverTest |
@@ -387,7 +414,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [660](660-quantization-loses-neighbors.md) | fixed | wrong | Quantized vectors could miss almost every neighbor beside an outlier, in tight clusters, or for a short query. | VectorRecallTest |
 | [661](661-position-outlasts-alias-move.md) | fixed | wrong | `_changes?after_seq_no` through a moved alias omits changes. | ChangeFeedIT |
 | [662](662-rollback-exposes-hidden-change.md) | fixed | leak | After a rollback, the change feed shows a hidden value to the role `read`. | ChangeCacheTest |
-| [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement could lower the watermark. Later also: A leaf relay keeps `--force-recovery` until its promotion, and the watermark then falls. | HomeFloorTest RelayReplacementTest |
+| [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement, or a leaf relay that keeps `--force-recovery` until its promotion, lowers the watermark. | HomeFloorTest RelayReplacementTest |
 | [701](701-crashed-log-node-ignores-fence.md) | open | promise | After a crash, an old log node ignores the fence of a restored home. Remaining: with late clocks and no contact between two restores, the abandoned home fences the newer one. | `operator_late_clock_fences_newer_home`; fixed part: `operator_restore_in_another_region --crash` |
 | [702](702-export-omits-unflushed-writes.md) | fixed | loss | The export of a crashed log node omits the writes after its store's last flush. | HomeRoleTest |
 | [740](740-local-start-keeps-old-jvm-options.md) | fixed | crash | `local start` halts a node of a cluster that 0.3.0 started. | none |
@@ -582,13 +609,24 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 - Three cases of `FlowControlTest` allow writers to wait longer since the fix of 84. The largest searches of `read_point` with moves no longer finish since the fix of 6.
 - `LogFaultSequenceTest`, `AuditIT` and `DelayedDeliveryIT` have failed on overloaded machines, with no proven cause.
 - The simulation has none of the home log's disk errors, which `logfaults_file_error_campaign.py` injects on real processes.
-- The fixed simulated scenarios have no jump of positions. With one, seed 2 of `RestartedReplicaTest` is an expected failure: its emptied replica needs over 3 s, while the other copies serve (26). `CutoverIT` starts above 2^52, so it notices no needless jump.
+- The fixed simulated scenarios have no jump of positions. With one, `RestartedReplicaTest` expects a failure in at least one of four seeds: its emptied replica needs over 3 s, while the other copies serve (26). `CutoverIT` starts above 2^52, so it notices no needless jump.
 - The simulated test of 246 has a replica that is nearly stopped. At a quarter of the write rate two cases failed: that shard reached the point, and then held back the other index. That is the open part of 84, a shard below `write.min_rate`.
+- The audit's workload sends no equal versions and no versioned deletes at cluster version 0.4. `history_checker` is slightly weaker than in 0.4.0. `BackupIT` no longer shows that a rejected row keeps the write hold.
 
 ## Leads that nobody has settled
 
 Suspected losses and wrong answers come first. Most are from reading.
 
+- `load`, each seen once: a date field whose `format` includes `epoch_millis` reads the cell `20240131` as 1970. The cell `2024-01-31 10:30.5` ends the whole load. Columns such as `variants.size` of a `nested` field, or `loc.lat`, reject every row. A null row, and then a content row of that id, rejects the second.
+- During a rebuild from `keyword` to a number, `load` converts by the target mapping, so the altered text stays after an abort. `export` and `load` may give tombstones of 0.3.0 the 410 of a versioned delete.
+- A delete that `--allow-missing-deletes` derives keeps the backup's external version, so a late write may revive the listing. An index that was deleted after an old backup needs `--allow-missing-writes`, which also ends the check for silent regions.
+- A node whose last catalog precedes the backup takes a restored home's snapshot as its own, and could fence the old home after an abandoned restore. `--replace-topology` fences no old log node, and renumbers the generations without a re-seed.
+- A change cursor above the watermark gets an empty 200, even for a missing index (seen once). A rebuild that hides a field gives a consumer no 410, so its copy keeps the field.
+- A `knn` in the filter of another stays approximate in scrolls and writes by query. Clients can send the internal `_neighbors` and `_exact`, and the first skips its clause's `filter`.
+- A stored `placement.replace_after: 5M` becomes 155 days at the upgrade. A write by query gets 429 whenever its first search outlasts `timeout`.
+- `openSnapshot` may take the whole buffer pool on each storage thread at a start, and writes an oversized commit to disk, which fails on a full one. `SourceFilterBarrier` waits without a limit for a reachable region whose read point is stuck.
+- Several small flows can fill the admission reserve, and a flood of expensive documents can starve another flow. Frequent leader changes may keep a long retention from expiring.
+- With `--log-regions 3`, writes once stopped for 60 s after a stop of one log node that followed the wipe of another, on overloaded cores.
 - One node that returns with a later term may set a needless mark (272).
 - After rolled-back disks, if both histories have a catalog at one position, a relay may take a replica's lost tick for its own (275). The entries of 331 and 406 end with further leads.
 - `export` cannot read a restored index from a region that has not finished its backfill. `load` does not repeat a restore that home has lost; it fails and says so (282).

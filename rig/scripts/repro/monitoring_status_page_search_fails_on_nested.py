@@ -7,7 +7,7 @@ Needs Chromium. Expected: the word `coat` finds the document by its title. --con
 import tempfile
 
 from access_support import create_client, create_secure_cluster
-from check_status_page_text import Browser
+from browser_support import Browser
 from harness import IS_CONTROL, run_reproduction, wait_until
 
 VARIANTS = {"type": "object" if IS_CONTROL else "nested", "properties": {"size": {"type": "keyword"}}}
