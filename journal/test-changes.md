@@ -907,3 +907,8 @@ Since the fix of [501](bugs/501-second-home-is-never-fenced.md), rebooted log no
 - **Accepted:** `RankingComparison` once it was narrowed, `SegmentSuccessorTest`, `RestartedReplicaTest`, and the changed tests of definitions, partial updates, feeds and `recover`.
 - **Found weaker, and restored:** `DottedPathResolverTest`, `IndexExportTest`, and `WriteRulesTest` at cluster version 0.4.
 - **Not yet read:** the three tests of the undone part of 288, the five scripts with a third region, the changes for reads during a write hold, and `feed_campaign`.
+
+## Seed 139 shows bug 954
+
+**Change.** Other fixes shifted the simulation's runs, and seed 139 now cuts the power of an isolated region 58 ms after a relay began to join. That is open bug [954](bugs/954-power-loss-during-replacement-stops-reads.md).
+`ClusterSimulationTest` requires exactly that failure of the seed, and no failure of the other 999. No checker has changed. Seeds 1,001 to 3,000 pass too.
