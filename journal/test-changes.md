@@ -876,8 +876,6 @@ showed in 9 of 12 seeds. The test now runs seeds 2, 6, 10 and 14, requires the b
 
 ## Reads during a write hold
 
-Not yet read by a second reader.
-
 | test | change |
 | --- | --- |
 | `BackupIT.holdsWritesUntilEveryExportIsLoaded` | After `reseed --before-load`, it demands 503 and `red` in place of `green`, by bug 350. |
@@ -906,9 +904,24 @@ Since the fix of [501](bugs/501-second-home-is-never-fenced.md), rebooted log no
 
 - **Accepted:** `RankingComparison` once it was narrowed, `SegmentSuccessorTest`, `RestartedReplicaTest`, and the changed tests of definitions, partial updates, feeds and `recover`.
 - **Found weaker, and restored:** `DottedPathResolverTest`, `IndexExportTest`, and `WriteRulesTest` at cluster version 0.4.
-- **Not yet read:** the three tests of the undone part of 288, the five scripts with a third region, the changes for reads during a write hold, and `feed_campaign`.
+- **As strict as before,** by a later reading: `PartialUpdateTest`, `TopologyGossipTest`, `ExportTargetTest`, `NestedMappingTest`.
+- **Not yet read:** `UpdateShortcutTest`'s rule for a null at an unmapped path, and `feed_campaign`.
+
+That later reader ran nothing, and found these weaker. None is restored yet.
+
+| test | no longer checked |
+| --- | --- |
+| `BackupIT` | A load with a rejected row keeps the write hold. It needs a complete export with one invalid row. |
+| `FeedReplayTest` | Mixed feeds end at the database's row: the oracle trusts `hasRecord()`, so a wrongly refused write passes. No `external_gte` index operation has an equal version. |
+| `DottedPathResolverTest` | Every pair merges: up to 20% may be refused, and `changesPartOfPoint` accepts any reason but "cannot clear". |
+| `ChangeFeedIT` | `_source=later` on a write after the rebuild, and the values and order of `name` in those pages. |
+| The five scripts with a third region | Their cases with two regions. In `operator_min_watermark_after_rollback`, the silent third region could itself cause the jump of positions. |
+| The three scripts of re-seeds | Reads during the hold, such as the added gateway's. `core_reseed_below_served_position` ignores the status of the release. |
+
+The expected failure in `PartialUpdateTest` accepts any wrong source, and should name the value.
 
 ## Seed 139 shows bug 954
 
 **Change.** Other fixes shifted the simulation's runs, and seed 139 now cuts the power of an isolated region 58 ms after a relay began to join. That is open bug [954](bugs/954-power-loss-during-replacement-stops-reads.md).
 `ClusterSimulationTest` requires exactly that failure of the seed, and no failure of the other 999. No checker has changed. Seeds 1,001 to 3,000 pass too.
+A second reader could not refute the attribution: the merge and the marker are unchanged since 0.4.0. The joining relay's empty register is inferred, not traced. This seed no longer checks convergence.

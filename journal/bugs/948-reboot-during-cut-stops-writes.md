@@ -20,3 +20,8 @@ So one of the two bugs must remain, and this one loses no write.
 The first two would trade a stall inside the fault model for a loss outside it, where most log nodes have old disks. They were not built.
 
 **Test.** `homelog_reboot_during_cut_stops_writes` is expected to fail. Five scripts whose set-up this wait had stopped now have a third region.
+
+**Second reading,** by an independent model; nothing was run. The argument holds if a move of home is always possible, and all local state can roll back.
+One fix remains to try: an irreversible flag in the catalog that freezes the set of log nodes. A disk with that flag has no later move, so it may skip `RelayTopologyPoll`. Home could then move only by a restore. No model has checked this.
+
+**A further case,** by the same reading. With two regions and no cut, two stopped relays in the other region also block a rebooted home. `readpoint_home_reboot_blocks_region` failed its set-up that way in 0.4.0, and now has a third region, so no script covers the case.

@@ -31,7 +31,7 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 
 - No work has begun on the losses, wrong answers and leaks 296, 297, 299, 905, 923, 1120 and 1143 to 1145. 860 has an [unmerged patch](860-ask-home-first.patch).
 - The remainders of 297, 501, 820, 822, 898, 906, 1020 and 1021 have no expected failure. The scripts that were added for open bugs have not run on 0.5.0.
-- The entry of 948 argues that no fix is possible without reopening 501. It has had no second reader.
+- The entry of 948 argues that no fix is possible without reopening 501. A second reader proposes one to try, and found a further case without a cut.
 
 **Not run on 0.5.0:** the whole set of scripts, the recovery fuzzer, the five-region campaigns, the simulation's 20,000 seeds, `bin/test` without root, and any benchmark of the fixes' cost.
 About 27 scripts use `reseed --before-load`, `export`, `load` or `recover`, and may assume the behaviour of 0.4.0. Four of the five scripts that [gained a third region](../test-changes.md#a-third-region-for-rebooted-log-nodes) have not finished a run.
@@ -612,6 +612,7 @@ About 27 scripts use `reseed --before-load`, `export`, `load` or `recover`, and 
 - The fixed simulated scenarios have no jump of positions. With one, `RestartedReplicaTest` expects a failure in at least one of four seeds: its emptied replica needs over 3 s, while the other copies serve (26). `CutoverIT` starts above 2^52, so it notices no needless jump.
 - The simulated test of 246 has a replica that is nearly stopped. At a quarter of the write rate two cases failed: that shard reached the point, and then held back the other index. That is the open part of 84, a shard below `write.min_rate`.
 - The audit's workload sends no equal versions and no versioned deletes at cluster version 0.4. `history_checker` is slightly weaker than in 0.4.0. `BackupIT` no longer shows that a rejected row keeps the write hold.
+- `FeedReplayTest`, `DottedPathResolverTest`, `ChangeFeedIT` and eight recovery scripts [check less](../test-changes.md#second-readers-verdicts-on-the-changes-for-050) than in 0.4.0. Seed 139 of `ClusterSimulationTest` is an expected failure (954).
 
 ## Leads that nobody has settled
 
