@@ -30,11 +30,19 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 **Open bugs that lack a step.**
 
 - No work has begun on the losses, wrong answers and leaks 296, 297, 299, 905, 923, 1120 and 1143 to 1145. 860 has an [unmerged patch](860-ask-home-first.patch).
-- The remainders of 297, 501, 820, 822, 898, 906, 1020 and 1021 have no expected failure. The scripts that were added for open bugs have not run on 0.5.0.
+- The remainders of 297, 501, 820, 822, 898, 906, 1020 and 1021 have no expected failure. Of the scripts that were added for open bugs, only those of 299, 701, 905, 1120 and 1121 have run on 0.5.0.
 - The entry of 948 argues that no fix is possible without reopening 501. A second reader proposes one to try, and found a further case without a cut.
 
 **Not run on 0.5.0:** the whole set of scripts, the recovery fuzzer, the five-region campaigns, the simulation's 20,000 seeds, `bin/test` without root, and any benchmark of the fixes' cost.
-About 27 scripts use `reseed --before-load`, `export`, `load` or `recover`, and may assume the behaviour of 0.4.0. Four of the five scripts that [gained a third region](../test-changes.md#a-third-region-for-rebooted-log-nodes) have not finished a run.
+
+**The 55 runs of the restore, export and rollback scripts** on `e776771c`: 43 passed, and 6 failed as expected for open bugs. These 6 ended in their set-up, so they guard nothing now. Their causes are not confirmed.
+
+| script | how it ended |
+| --- | --- |
+| `operator_load_after_later_changes`, also with `--no-rows` | A search after the re-seed gets the 503 of a write hold (350). |
+| `operator_export_from_restored_region`, `operator_load_refuses_moved_alias --leader-change` | They wait for `green`, and a region within a write hold is `red` (350). |
+| `operator_move_home_lowers_watermark` | `local up` on a restored home exits with 1 after about 5 minutes. If it too waits for `green` during the hold, that is a regression of the product. |
+| `homelog_lagging_node_leads_after_rollback` | A write gets the 429 of a write hold. Its variants `--forced` and `--relays` pass. |
 
 ## Lost data, wrong answers and leaks
 
