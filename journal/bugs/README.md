@@ -11,14 +11,14 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 ## Status
 
-Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were found since. 69 are open:
+Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were found since. 70 are open:
 
 | class | open |
 | --- | --- |
 | loss | 299, 501, 880, 898, 905, 906, 920, 1010, 1020, 1021, 1143, 1145 |
 | wrong | 285, 288, 296, 297, 860, 1061, 1102, 1140, 1144 |
 | leak | 540, 922, 923, 1120 |
-| stall | 67, 75, 77, 81, 141, 151, 924, 937 to 939, 942 to 946, 948, 949, 951 to 954, 978, 1121 |
+| stall | 67, 75, 77, 81, 141, 151, 924, 937 to 939, 942 to 946, 948, 949, 951 to 954, 978, 1121, 1150 |
 | promise | 84, 257, 303, 304, 701, 820 to 822, 918, 947, 957 to 962, 964, 965, 981, 1001, 1014 |
 
 **Fixes that lack a step.** These count as `fixed` in the tables, but are not done:
@@ -41,7 +41,7 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | --- | --- |
 | `operator_load_after_later_changes`, also with `--no-rows` | A search after the re-seed gets the 503 of a write hold (350). |
 | `operator_export_from_restored_region`, `operator_load_refuses_moved_alias --leader-change` | They wait for `green`, and a region within a write hold is `red` (350). |
-| `operator_move_home_lowers_watermark` | `local up` on a restored home exits with 1 after about 5 minutes. If it too waits for `green` during the hold, that is a regression of the product. |
+| `operator_move_home_lowers_watermark` | `local up` on a restored home exits with 1 after about 5 minutes. That is bug 1150. |
 | `homelog_lagging_node_leads_after_rollback` | A write gets the 429 of a write hold. Its variants `--forced` and `--relays` pass. |
 
 ## Lost data, wrong answers and leaks
@@ -593,6 +593,7 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [1143](1143-gzip-bulk-drops-later-member.md) | open | loss | A gzipped bulk whose later member has a damaged header gets 200 without its later items. | `writes_gzip_bulk_drops_later_member` |
 | [1144](1144-accepts-rounded-copies-and-null-ids.md) | open | wrong | `load` saves a fraction that an integer sub-field or `copy_to` target truncates. | `load_accepts_rounded_copies_and_null_ids` |
 | [1145](1145-accepts-rounded-copies-and-null-ids.md) | open | loss | `load` merges rows whose id is `NaN`, `Null`, `#REF!`, or `"NULL"` in NDJSON. | `load_accepts_rounded_copies_and_null_ids --ids` |
+| [1150](1150-local-up-fails-during-write-hold.md) | open | stall | After the fix of 350, `local up` fails on a restored home that holds writes. | |
 
 ## Limits for which no fix is known
 
