@@ -7,12 +7,9 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.FilteringTokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
-import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
-import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.jspecify.annotations.Nullable;
 
 /** A custom analyzer or normalizer: character filters, a tokenizer and token filters. */
@@ -61,8 +58,7 @@ final class AnalysisChain extends Analyzer {
     /** The token filters that also apply to a keyword, a prefix or a fuzzy term, which must stay one token. */
     private final List<Filter<TokenStream>> normalizingFilters;
 
-    /** The result of {@link #countGraphFilters}, once it is known. */
-    private volatile int graphFilterCount = -1;
+    private volatile @Nullable TokenGraphs tokenGraphs;
 
     AnalysisChain(
             List<Filter<Reader>> characterFilters,
@@ -143,34 +139,20 @@ final class AnalysisChain extends Analyzer {
         return product;
     }
 
-    /** See {@link TokenGraphs#openCompleteGraph}. */
-    @Nullable
-    TokenStream openCompleteGraph(String fieldName, String text) {
-        int filterCount = graphFilterCount;
-        if (filterCount < 0) {
-            filterCount = countGraphFilters();
-            graphFilterCount = filterCount;
+    TokenGraphs getTokenGraphs() {
+        TokenGraphs graphs = tokenGraphs;
+        if (graphs == null) {
+            graphs = new TokenGraphs(this, tokenizerFactory.get(), tokenFilters);
+            tokenGraphs = graphs;
         }
-        if (filterCount == 0) {
-            return null;
-        }
-        Tokenizer tokenizer = tokenizerFactory.get();
-        tokenizer.setReader(initReader(fieldName, new StringReader(text)));
-        return applyFilters(tokenFilters.subList(0, filterCount), tokenizer);
+        return graphs;
     }
 
-    /** Returns the number of token filters before the first that removes tokens from a graph, or 0 if none does. */
-    private int countGraphFilters() {
-        TokenStream output = tokenizerFactory.get();
-        boolean hasGraph = false;
-        for (int index = 0; index < tokenFilters.size(); index++) {
-            output = tokenFilters.get(index).operator().apply(output);
-            if (hasGraph && output instanceof FilteringTokenFilter) {
-                return index;
-            }
-            hasGraph |= output instanceof SynonymGraphFilter || output instanceof WordDelimiterGraphFilter;
-        }
-        return 0;
+    /** Analyzes {@code text} with {@code filters} in place of the token filters. The caller closes the result. */
+    TokenStream openTokens(String fieldName, String text, List<Filter<TokenStream>> filters) {
+        Tokenizer tokenizer = tokenizerFactory.get();
+        tokenizer.setReader(initReader(fieldName, new StringReader(text)));
+        return applyFilters(filters, tokenizer);
     }
 
     @Override

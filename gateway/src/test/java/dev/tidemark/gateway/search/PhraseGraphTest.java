@@ -1,7 +1,6 @@
 package dev.tidemark.gateway.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -124,14 +123,72 @@ class PhraseGraphTest {
         }
     }
 
-    /** An expected failure: the search should also find document 1. */
-    @Test
-    void stillRequiresTheOneWordSynonymOfAStopWord() throws IOException {
-        try (SmallIndex index = createAcronymIndex("tech")) {
-            List<Integer> ids = index.searchIds("{'match': {'title': {'query': 'it manager', 'operator': 'and'}}}");
+    private static final List<String> QUERIES_OF_ALL_WORDS = List.of(
+            "{'match': {'title': {'query': '%s', 'operator': 'and'}}}",
+            "{'match': {'title': {'query': '%s', 'minimum_should_match': '100%%'}}}",
+            "{'match_bool_prefix': {'title': {'query': '%s', 'operator': 'and'}}}",
+            "{'simple_query_string': {'query': '%s', 'fields': ['title'], 'default_operator': 'and'}}",
+            "{'simple_query_string': {'query': '%s', 'fields': ['title'], 'minimum_should_match': '100%%'}}",
+            "{'match_phrase': {'title': '%s'}}",
+            "{'match_phrase': {'title': {'query': '%s', 'slop': 1}}}",
+            "{'match_phrase_prefix': {'title': '%s'}}");
 
-            assertThatThrownBy(() -> assertThat(ids).containsExactlyInAnyOrder(1, 2))
-                    .isInstanceOf(AssertionError.class);
+    /** A stop word matches any word. Its synonym, if the text has that, is required. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            synonym_graph; it, tech; it manager; 1 2 3 4 5
+            synonym_graph; it, tech; senior it manager; 5
+            synonym_graph; it, sales; it; 4
+            synonym_graph; it, tech; tech manager; 2
+            synonym_graph; it => it, tech; it manager; 1 2 3 4 5
+            synonym_graph; it => tech; it manager; 2
+            synonym_graph; it, tech, information technology; it manager; 1 2 3 4 5
+            synonym_graph; it, tech, information technology; senior it manager; 5
+            synonym_graph; it, tech, information technology; tech manager; 2 3
+            synonym_graph; it, information technology; it manager; 1 2 3 4 5
+            synonym_graph; it, information technology; information technology manager; 3
+            synonym_graph; as is, tech, information technology; tech manager; 2 3
+            synonym_graph; as is, tech; tech manager; 2
+            synonym; it, tech; it manager; 1 2 3 4 5
+            synonym; it, tech; tech manager; 2
+            """)
+    void omitsOnlyTheStopWordsOfTheText(String filterType, String rule, String text, String expectedIds)
+            throws IOException {
+        try (SmallIndex index = createManagerIndex(filterType, rule, "'stop'")) {
+            for (String query : QUERIES_OF_ALL_WORDS) {
+                assertThat(index.searchIds(query.formatted(text)))
+                        .as(query)
+                        .map(Object::toString)
+                        .containsExactlyInAnyOrder(expectedIds.split(" "));
+            }
         }
+    }
+
+    @Test
+    void requiresTheSynonymOfAStopWordThatIsIndexedWithIt() throws IOException {
+        try (SmallIndex index = createManagerIndex("synonym", "it, tech", "['synonyms', 'stop']")) {
+            for (String query : QUERIES_OF_ALL_WORDS) {
+                assertThat(index.searchIds(query.formatted("it manager")))
+                        .as(query)
+                        .containsExactlyInAnyOrder(1, 2, 5);
+            }
+        }
+    }
+
+    private static SmallIndex createManagerIndex(String filterType, String rule, String indexFilters)
+            throws IOException {
+        return new SmallIndex(
+                """
+                'number_of_shards': 1, 'analysis': {
+                  'filter.synonyms': {'type': '%s', 'synonyms': ['%s']},
+                  'analyzer.default': {'tokenizer': 'standard', 'filter': %s},
+                  'analyzer.default_search': {'tokenizer': 'standard', 'filter': ['synonyms', 'stop']}}""".formatted(filterType, rule, indexFilters),
+                "'title': {'type': 'text'}",
+                "{'title': 'it manager'}",
+                "{'title': 'tech manager'}",
+                "{'title': 'information technology manager'}",
+                "{'title': 'sales manager'}",
+                "{'title': 'senior it manager'}",
+                "{'title': 'cook'}");
     }
 }

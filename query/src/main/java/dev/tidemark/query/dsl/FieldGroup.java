@@ -3,6 +3,7 @@ package dev.tidemark.query.dsl;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.TextMapping;
+import dev.tidemark.mapping.TokenGraphs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +31,14 @@ record FieldGroup(
         String name = boosts.keySet().iterator().next().getName();
         boolean isPhrase = options.mode == MatchOptions.Mode.PHRASE || options.mode == MatchOptions.Mode.PHRASE_PREFIX;
         Query tokens;
+        boolean isOptional = false;
         boolean lastIsPrefix = options.mode == MatchOptions.Mode.WORDS_PREFIX;
         if (analyzer == null) {
             tokens = new TermQuery(new Term(name, text));
             lastIsPrefix &= boosts.keySet().stream().allMatch(FieldQueries::hasStringTerms);
         } else {
-            TextAnalysis analysis = new TextAnalysis(analyzer, budget);
+            TextAnalysis analysis =
+                    new TextAnalysis(analyzer, budget, boosts.keySet().stream().allMatch(FieldGroup::indexesSynonyms));
             analysis.setAutoGenerateMultiTermSynonymsPhraseQuery(usesSynonymPhrases());
             if (isPhrase) {
                 tokens = analysis.createPhraseQuery(name, text, options.slop);
@@ -45,10 +48,12 @@ record FieldGroup(
                 tokens = analysis.createBooleanQuery(name, text, options.operator);
             }
             lastIsPrefix &= analysis.endsInPrefix();
+            isOptional = analysis.hasOnlyStopWords();
         }
         if (tokens == null) {
             return null;
         }
+        options.hasRequirableToken |= !isOptional;
         Query query = isPhrase
                 ? translatePhrases(tokens, options.slop, options.mode == MatchOptions.Mode.PHRASE_PREFIX)
                 : MinimumShouldMatch.applyMinimum(translateWords(tokens, lastIsPrefix), options.minimumShouldMatch);
@@ -63,6 +68,10 @@ record FieldGroup(
 
     private boolean usesSynonymPhrases() {
         return options.synonymPhrases && boosts.keySet().stream().allMatch(FieldGroup::hasPositions);
+    }
+
+    private static boolean indexesSynonyms(FieldMapping field) {
+        return field instanceof TextMapping text && TokenGraphs.indexesSynonyms(text);
     }
 
     private static boolean hasPositions(FieldMapping field) {

@@ -36,6 +36,9 @@ final class MatchOptions {
     /** Whether fields with the same analyzer are searched as one field. */
     boolean crossFields;
 
+    /** An output: {@link FieldGroup} sets it once a query has a token other than the synonyms of a stop word. */
+    boolean hasRequirableToken;
+
     boolean synonymPhrases = true;
     boolean lenient;
     float tieBreaker;

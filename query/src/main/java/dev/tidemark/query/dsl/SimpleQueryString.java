@@ -5,13 +5,18 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.mapping.FieldMapping;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.query.dsl.MatchOptions.Mode;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
+import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
@@ -45,6 +50,9 @@ final class SimpleQueryString extends SimpleQueryParser {
     private final int fuzzyPrefixLength;
     private final boolean fuzzyTranspositions;
 
+    /** The operands that match only the synonyms of stop words. A document with the word itself matches none of them. */
+    private final Set<Query> stopWordOperands = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private SimpleQueryString(Schema schema, FieldQueries fieldQueries, JsonObjectReader parameters) {
         super(null, Map.of(), parseFlags(Objects.requireNonNullElse(parameters.findShortString("flags"), "ALL")));
         this.fieldQueries = fieldQueries;
@@ -71,12 +79,14 @@ final class SimpleQueryString extends SimpleQueryParser {
         if (text.chars().filter(character -> character == '(').count() > maxDepth) {
             throw parameters.createError("has more parentheses than [limits.max_nesting_depth] of " + maxDepth);
         }
-        Query query = new SimpleQueryString(schema, fieldQueries, parameters).parse(text);
+        SimpleQueryString parser = new SimpleQueryString(schema, fieldQueries, parameters);
+        Query query = parser.parse(text);
         // Each change of the operator adds a level.
         if (exceedsDepth(query, maxDepth)) {
             throw parameters.createError("is nested deeper than [limits.max_nesting_depth] of " + maxDepth);
         }
-        return MinimumShouldMatch.applyMinimum(query, parameters.findShortString("minimum_should_match"));
+        String minimum = parameters.findShortString("minimum_should_match");
+        return MinimumShouldMatch.applyMinimum(parser.omitStopWordOperands(query, minimum != null), minimum);
     }
 
     private static boolean exceedsDepth(Query query, int maxDepth) {
@@ -129,7 +139,35 @@ final class SimpleQueryString extends SimpleQueryParser {
     private @Nullable Query createOperand(String text, Mode mode) {
         options.mode = mode;
         options.tieBreaker = mode == Mode.PHRASE ? 0 : 1;
-        return boosts.isEmpty() ? FieldQueries.NO_MATCH : operands.createQuery(text, boosts);
+        if (boosts.isEmpty()) {
+            return FieldQueries.NO_MATCH;
+        }
+        options.hasRequirableToken = false;
+        Query operand = operands.createQuery(text, boosts);
+        if (operand != null && !options.hasRequirableToken) {
+            stopWordOperands.add(operand);
+        }
+        return operand;
+    }
+
+    /** Omits each operand of only stop words beside other operands that are required, or that count for {@code minimum_should_match}. */
+    private Query omitStopWordOperands(Query query, boolean hasMinimum) {
+        if (stopWordOperands.isEmpty() || stopWordOperands.contains(query) || !(query instanceof BooleanQuery bool)) {
+            return query;
+        }
+        Predicate<BooleanClause> isOmitted = clause -> stopWordOperands.contains(clause.query())
+                && (clause.occur() == Occur.MUST || (hasMinimum && clause.occur() == Occur.SHOULD));
+        if (bool.clauses().stream().allMatch(isOmitted)) {
+            stopWordOperands.add(query);
+            return query;
+        }
+        BooleanQuery.Builder builder =
+                new BooleanQuery.Builder().setMinimumNumberShouldMatch(bool.getMinimumNumberShouldMatch());
+        bool.clauses().stream()
+                .map(clause -> new BooleanClause(omitStopWordOperands(clause.query(), false), clause.occur()))
+                .filter(isOmitted.negate())
+                .forEach(builder::add);
+        return builder.build();
     }
 
     private Query createNormalizedOperand(String text, BiFunction<FieldMapping, String, Query> factory) {

@@ -2,12 +2,18 @@ package dev.tidemark.query.dsl;
 
 import dev.tidemark.mapping.Analyzers;
 import dev.tidemark.mapping.TokenGraphs;
+import dev.tidemark.query.dsl.GraphSection.OriginalTokens;
+import dev.tidemark.query.dsl.RestoredGraph.Edge;
+import dev.tidemark.query.dsl.RestoredGraph.Token;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -25,12 +31,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class TextAnalysis extends QueryBuilder {
     private final QueryBudget budget;
+    private final boolean indexesSynonyms;
     private boolean endsInPrefix;
     private boolean hasRestoredGraph;
     private boolean omitsOptionalSections;
+    private boolean hasOnlyStopWords;
 
-    TextAnalysis(Analyzer textAnalyzer, QueryBudget budget) {
+    /** With {@code indexesSynonyms}, a document that has a stop word has its synonyms too, so a query may require them. */
+    TextAnalysis(Analyzer textAnalyzer, QueryBudget budget, boolean indexesSynonyms) {
         super(textAnalyzer);
+        this.indexesSynonyms = indexesSynonyms;
         this.budget = budget;
         setEnableGraphQueries(Analyzers.allowsGraphQueries(textAnalyzer));
     }
@@ -51,6 +61,11 @@ final class TextAnalysis extends QueryBuilder {
                 : query;
     }
 
+    /** Returns whether the query for the analyzed text has nothing but the synonyms of stop words. */
+    boolean hasOnlyStopWords() {
+        return hasOnlyStopWords;
+    }
+
     /** Returns whether the last token of the analyzed text may be incomplete, because nothing follows it. */
     boolean endsInPrefix() {
         return endsInPrefix;
@@ -60,7 +75,7 @@ final class TextAnalysis extends QueryBuilder {
     protected @Nullable Query createFieldQuery(
             Analyzer textAnalyzer, Occur operator, String fieldName, String text, boolean quoted, int slop) {
         try {
-            TokenStream graph = getEnableGraphQueries() ? restoreGraph(textAnalyzer, fieldName, text) : null;
+            TokenStream graph = getEnableGraphQueries() ? restoreGraph(textAnalyzer, fieldName, text, quoted) : null;
             hasRestoredGraph = graph != null;
             try (TokenStream tokens =
                     graph == null ? new CountingFilter(textAnalyzer.tokenStream(fieldName, text)) : graph) {
@@ -71,19 +86,50 @@ final class TextAnalysis extends QueryBuilder {
         }
     }
 
-    private @Nullable RestoredGraph restoreGraph(Analyzer textAnalyzer, String fieldName, String text)
+    private @Nullable RestoredGraph restoreGraph(Analyzer textAnalyzer, String fieldName, String text, boolean isPhrase)
             throws IOException {
-        List<RestoredGraph.Token> remaining;
-        try (TokenStream complete = TokenGraphs.openCompleteGraph(textAnalyzer, fieldName, text)) {
-            if (complete == null) {
-                return null;
-            }
-            try (TokenStream tokens = new CountingFilter(textAnalyzer.tokenStream(fieldName, text))) {
-                remaining = RestoredGraph.readTokens(tokens);
-            }
-            return remaining.isEmpty()
-                    ? null
-                    : RestoredGraph.restoreGraph(RestoredGraph.readTokens(complete), remaining);
+        TokenGraphs graphs = TokenGraphs.findGraphs(textAnalyzer);
+        if (graphs == null || (indexesSynonyms && !graphs.removesFromGraph())) {
+            return null;
+        }
+        List<Token> remaining = readTokens(new CountingFilter(textAnalyzer.tokenStream(fieldName, text)));
+        if (remaining.isEmpty()) {
+            return null;
+        }
+        List<GraphSection> sections = GraphSection.splitGraph(readTokens(graphs.openCompleteGraph(fieldName, text)));
+        if (!RestoredGraph.hasSamePositions(sections, remaining)) {
+            return null;
+        }
+        OriginalTokens originals = sections.stream().anyMatch(GraphSection::hasSynonyms)
+                ? new OriginalTokens(
+                        readTokens(graphs.openOriginalTokens(fieldName, text, true)),
+                        readTokens(graphs.openOriginalTokens(fieldName, text, false)))
+                : new OriginalTokens(List.of(), List.of());
+        Set<Edge> stopWordEdges = sections.stream()
+                .filter(section -> !indexesSynonyms && section.isStopWordWithSynonyms(originals))
+                .map(GraphSection::span)
+                .collect(Collectors.toSet());
+        BitSet stopWordPositions = new BitSet();
+        stopWordEdges.forEach(span -> stopWordPositions.set(span.start(), span.end()));
+        hasOnlyStopWords = remaining.stream()
+                .allMatch(token -> stopWordPositions.get(token.edge().start()));
+        // Lucene does not treat alternatives at one position as a graph, so they are omitted here, like the stop word.
+        List<Token> required = (isPhrase || omitsOptionalSections) && !hasOnlyStopWords
+                ? remaining.stream()
+                        .filter(token ->
+                                token.edge().end() - token.edge().start() > 1 || !stopWordEdges.contains(token.edge()))
+                        .toList()
+                : remaining;
+        endsInPrefix &= required.getLast().equals(remaining.getLast());
+        RestoredGraph graph = graphs.removesFromGraph()
+                ? RestoredGraph.restoreGraph(sections, required, originals, stopWordEdges)
+                : null;
+        return graph == null && required.size() < remaining.size() ? RestoredGraph.ofTokens(required) : graph;
+    }
+
+    private static List<Token> readTokens(TokenStream source) throws IOException {
+        try (source) {
+            return RestoredGraph.readTokens(source);
         }
     }
 
