@@ -8,8 +8,9 @@
 
 **Fix.** A string of 8 to 10 digits is rejected unless `--date-format` reads it, as in CSV. A fraction needs seconds, so only that row is rejected.
 
-**Remainder.** A JSON number of that size is still taken for epoch milliseconds, because that is the only way to write early 1970 as a number.
+**Numbers, and fields with a `format`.** The first fix left a JSON number such as 20240131, and every value of a field whose `format` includes an epoch. `EpochNumbers` now replaces the rule for strings. It asks the field's own format what the value would mean,
+and rejects a compact date that is read as an epoch, 5 to 10 digits that are read as milliseconds, and a time after the year 9999.
 
-**Tests.** `SourceConverterTest.rejectsAJsonStringThatTheServerWouldReadAs1970` and `convertsTheCellsOfEveryType`.
+**Cost.** A time within four months of 1970-01-01 must be written in ISO 8601, as must the few times of 1976 whose milliseconds spell a date and a time.
 
-**Expected failure.** `SourceConverterTest.rejectsAJsonNumberThatTheServerWouldReadAs1970` shows the remainder.
+**Tests.** `SourceConverterTest.rejectsAJsonStringThatTheServerWouldReadAs1970`, `rejectsAJsonNumberThatTheServerWouldReadAs1970` and `convertsTheCellsOfEveryType`.

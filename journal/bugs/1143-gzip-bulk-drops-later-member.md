@@ -4,8 +4,10 @@
 
 **How it showed.** A gzipped bulk whose later member has a damaged header gets 200 without its later items.
 
-**Cause,** by reading. `BodyBuffer` uses `GZIPInputStream`, as `load` did before the fix of 1015.
+**Cause.** `BodyBuffer` used `GZIPInputStream`, which takes a malformed later header for the end, as in [1015](1015-load-ignores-gzip-member.md). A `deflate` body likewise lost whatever followed its first stream.
 
-**Open.** No fix has been tried yet.
+**Fix.** Commons Compress reads gzip, and bytes after the end of either encoding give 400.
 
-**Test.** `writes_gzip_bulk_drops_later_member`, which is expected to fail.
+**Cost.** Padding after the compressed data is an error. The release already had the library.
+
+**Tests.** `HttpServerTest.decompressesEveryGzipMemberOrRefusesTheBody` and `refusesBytesAfterADeflateStream`; the script `writes_gzip_bulk_drops_later_member`.

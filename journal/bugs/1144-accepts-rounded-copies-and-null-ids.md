@@ -4,8 +4,11 @@
 
 **How it showed.** `load` saves a fraction that an integer sub-field or `copy_to` target truncates.
 
-**Cause,** by reading. `checkCopyTargets` runs only for string fields, and only with a format option.
+**Cause.** `checkCopyTargets` ran only for string fields, and only with a format option.
 
-**Open.** No fix has been tried yet.
+**Fix.** `CopyChecks` lists every field that indexes a value, in each generation: its own, the targets of `copy_to` and of templates, and their sub-fields. Each checks the value as it is sent.
+The templates are matched by the server's own class.
 
-**Test.** `load_accepts_rounded_copies_and_null_ids`, which is expected to fail.
+**Cost.** A mapping that truncates on purpose needs another client. The added time per value is not measured.
+
+**Tests.** `SourceConverterTest.checksTheValueThatEachCopyReceives`, `checksTheValueThatATemplateCopies` and `readsTheTextOfACopyInTheFormatOfItsColumn`; the script `load_accepts_rounded_copies_and_null_ids`.

@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
  * The {@code dynamic_templates} of a mapping. They add no field, because a generation's mapping is fixed. Their {@code copy_to} does
  * apply, or a search of its target would miss values.
  */
-final class DynamicTemplates {
+public final class DynamicTemplates {
     private static final DateFormat DETECTED_DATES =
             DateFormat.parseFormat("strict_date_optional_time||yyyy/MM/dd HH:mm:ss||yyyy/MM/dd");
     private static final Pattern YEAR = Pattern.compile("-?\\d+");
@@ -45,7 +45,7 @@ final class DynamicTemplates {
         }
     }
 
-    private record Template(Condition condition, List<FieldMapping> copyTargets) {
+    private record Template(Condition condition, List<String> copyTo, List<FieldMapping> copyTargets) {
         Set<String> collectTargetNames() {
             return copyTargets.stream().map(FieldMapping::getName).collect(Collectors.toCollection(HashSet::new));
         }
@@ -57,6 +57,9 @@ final class DynamicTemplates {
             String name = new JsonObjectReader(element, "dynamic_templates", MappingParser.ERROR_TYPE)
                     .getOnlyUnreadKey("template name");
             JsonObjectReader reader = new JsonObjectReader(element.get(name), name, MappingParser.ERROR_TYPE);
+            List<String> copyTo = new JsonObjectReader(
+                            reader.getNode("mapping"), name + ".mapping", MappingParser.ERROR_TYPE)
+                    .listStrings("copy_to");
             templates.add(new Template(
                     new Condition(
                             parseFilter(reader, "match", "unmatch"),
@@ -70,14 +73,17 @@ final class DynamicTemplates {
                                     "boolean",
                                     "date",
                                     "binary")),
-                    new JsonObjectReader(reader.getNode("mapping"), name + ".mapping", MappingParser.ERROR_TYPE)
-                            .listStrings("copy_to").stream()
-                                    .map(targetResolver)
-                                    .flatMap(List::stream)
-                                    .toList()));
+                    copyTo,
+                    copyTo.stream().map(targetResolver).flatMap(List::stream).toList()));
             reader.getChoice("match_pattern", "simple");
             reader.rejectUnreadKeys();
         }
+    }
+
+    /** Parses the templates of the root {@code mappings} for {@link #listTargetNames} alone. */
+    public static DynamicTemplates parseWithoutFields(JsonNode mappings) {
+        return new DynamicTemplates(
+                new JsonObjectReader(mappings, "mappings", MappingParser.ERROR_TYPE), _ -> List.of());
     }
 
     private static Filter parseFilter(JsonObjectReader template, String includeKey, String excludeKey) {
@@ -202,25 +208,39 @@ final class DynamicTemplates {
 
     /** Returns the fields that receive the scalar {@code text} of the unmapped field {@code path}. */
     List<FieldMapping> listCopyTargets(String path, JsonToken token, String text) {
-        String valueType = switch (token) {
+        return listCopyTargets(path, detectValueType(token, text));
+    }
+
+    /** Returns the {@code copy_to} of the template that applies to the scalar {@code text} of the unmapped field {@code path}. */
+    public List<String> listTargetNames(String path, JsonToken token, String text) {
+        Template template = templates.isEmpty() ? null : findTemplate(path, detectValueType(token, text));
+        return template == null ? List.of() : template.copyTo();
+    }
+
+    private String detectValueType(JsonToken token, String text) {
+        return switch (token) {
             case VALUE_NUMBER_INT -> "long";
             case VALUE_NUMBER_FLOAT -> "double";
             case VALUE_TRUE, VALUE_FALSE -> "boolean";
             default -> detectTextType(text);
         };
-        return listCopyTargets(path, valueType);
     }
 
     private List<FieldMapping> listCopyTargets(String path, String valueType) {
+        Template template = findTemplate(path, valueType);
+        return template == null ? List.of() : template.copyTargets();
+    }
+
+    private @Nullable Template findTemplate(String path, String valueType) {
         String name = path.substring(path.lastIndexOf('.') + 1);
         for (Template template : templates) {
             Condition condition = template.condition();
             if (condition.matchesType(valueType)
                     && condition.nameFilter().matchesText(name)
                     && condition.pathFilter().matchesText(path)) {
-                return template.copyTargets();
+                return template;
             }
         }
-        return List.of();
+        return null;
     }
 }

@@ -5,13 +5,14 @@ import dev.tidemark.core.config.CoreSettings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Accumulates a request body within the size limit and the memory budget. Not thread-safe. */
 final class BodyBuffer {
@@ -72,10 +73,14 @@ final class BodyBuffer {
     BodyBuffer decompressBody(String encoding) {
         BodyBuffer output = new BodyBuffer(reservation, maxBytes, -1);
         InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
+        // GZIPInputStream would take a truncated or corrupt header of a later member for the end of the body.
         try (Inflater inflater = new Inflater();
                 InputStream input = encoding.equals("deflate")
                         ? new InflaterInputStream(compressed, inflater)
-                        : new GZIPInputStream(compressed, INFLATE_STEP_BYTES)) {
+                        : GzipCompressorInputStream.builder()
+                                .setInputStream(compressed)
+                                .setDecompressConcatenated(true)
+                                .get()) {
             byte[] step = new byte[INFLATE_STEP_BYTES];
             for (int count = input.read(step); count >= 0; count = input.read(step)) {
                 output.appendBytes(Unpooled.wrappedBuffer(step, 0, count));
@@ -84,10 +89,13 @@ final class BodyBuffer {
             if (inflater.needsDictionary()) {
                 throw new ZipException("a preset dictionary is not supported");
             }
+            if (inflater.finished() && inflater.getBytesRead() < length) {
+                throw new ZipException("bytes follow the end of the compressed data");
+            }
             return output;
         } catch (IOException e) {
-            throw ApiException.illegalArgument(
-                    "the request body does not match Content-Encoding [" + encoding + "]: " + e.getMessage());
+            throw ApiException.illegalArgument("the request body does not match Content-Encoding [" + encoding + "]: "
+                    + (e instanceof EOFException ? "it is truncated" : e.getMessage()));
         }
     }
 }

@@ -442,6 +442,39 @@ class HttpServerTest {
         assertThat(connection.readResponse().status()).isEqualTo(400);
     }
 
+    @ParameterizedTest
+    @CsvSource({"intact, 200", "truncated, 400", "corrupt, 400"})
+    void decompressesEveryGzipMemberOrRefusesTheBody(String secondHeader, int expectedStatus) throws Exception {
+        startServer(Map.of());
+        byte[] secondMember = compressText("34");
+        secondMember[0] ^= (byte) (secondHeader.equals("corrupt") ? 1 : 0);
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        body.writeBytes(compressText("12"));
+        body.write(secondMember, 0, secondHeader.equals("truncated") ? 5 : secondMember.length);
+        connection.sendText(formatHead("POST /_echo", body.size(), JSON, "Content-Encoding: gzip"));
+        connection.sendBytes(body.toByteArray());
+
+        Response response = connection.readResponse();
+        assertThat(response.status()).isEqualTo(expectedStatus);
+        assertThat(response.body()).asString().contains(expectedStatus == 200 ? "1234" : "Content-Encoding [gzip]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 200", "2, 400"})
+    void refusesBytesAfterADeflateStream(int streamCount, int expectedStatus) throws Exception {
+        startServer(Map.of());
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        for (int index = 0; index < streamCount; index++) {
+            try (DeflaterOutputStream output = new DeflaterOutputStream(body)) {
+                output.write('1');
+            }
+        }
+        connection.sendText(formatHead("POST /_echo", body.size(), JSON, "Content-Encoding: deflate"));
+        connection.sendBytes(body.toByteArray());
+
+        assertThat(connection.readResponse().status()).isEqualTo(expectedStatus);
+    }
+
     @Test
     void refusesDeflateWithAPresetDictionary() throws Exception {
         startServer(Map.of());

@@ -96,6 +96,10 @@ record ColumnConverter(
         return INTEGER_TYPES.contains(type);
     }
 
+    boolean hasNumberType() {
+        return !Set.of("date", "boolean", "geo_point").contains(type);
+    }
+
     boolean canRead(JsonNode value) {
         return value.isString() && !listReadings(value.asString()).isEmpty();
     }
@@ -190,15 +194,9 @@ record ColumnConverter(
             return value;
         }
         String text = value.asString();
-        // As epoch milliseconds, a compact date or epoch seconds would be in 1970.
-        if (type.equals("date") && text.matches("\\d{8,10}")) {
-            return convertCell(text);
-        }
         if ((ISO_DATE.matcher(text).matches() && !ValueFormats.swapsDayAndMonth(datePattern, "uuuu-M-d"))
                 || (!canRead(value) && !type.equals("geo_point"))) {
-            if (SERVER_NUMBER.matcher(text.strip()).matches()) {
-                checkPrecision(DecimalNode.valueOf(new BigDecimal(text.strip())));
-            }
+            checkServerNumber(value);
             return value;
         }
         JsonNode converted = convertCell(text);
@@ -206,6 +204,12 @@ record ColumnConverter(
                 ? SERVER_NUMBER.matcher(text).matches() && new BigDecimal(text).compareTo(converted.decimalValue()) == 0
                 : text.equals(converted.asString());
         return isEquivalent ? value : converted;
+    }
+
+    /** Throws {@link IllegalArgumentException} if the server reads {@code value} as a number that this type rounds. */
+    void checkServerNumber(JsonNode value) {
+        String text = value.isString() ? value.asString().strip() : "";
+        checkPrecision(SERVER_NUMBER.matcher(text).matches() ? DecimalNode.valueOf(new BigDecimal(text)) : value);
     }
 
     private void checkPrecision(JsonNode value) {

@@ -33,6 +33,7 @@ public final class DocumentReader {
     private final InputFile file;
     private final SourceConverter converter;
     private final @Nullable String idField;
+    private final @Nullable IdCheck idCheck;
     private final @Nullable String versionField;
     /** Generated ids are made here, not by the server, so that repeating a write cannot duplicate its document. */
     private final String generatedIdPrefix =
@@ -43,7 +44,7 @@ public final class DocumentReader {
     /**
      * Fails, before anything is written, if the first rows leave the format of a field ambiguous.
      *
-     * @param mappings those of each generation. The first one that parses a field's values decides their conversion.
+     * @param mappings those of each generation. The first one that has a field decides the conversion of its values.
      */
     public DocumentReader(InputFile file, List<JsonNode> mappings, Consumer<String> log) throws IOException {
         this.file = file;
@@ -66,6 +67,7 @@ public final class DocumentReader {
             log.accept("taking external versions from [" + versionField + "]");
         }
         converter = new SourceConverter(file, mappings, log);
+        idCheck = idField == null ? null : converter.createIdCheck(idField);
     }
 
     /** Fails if the first rows leave the type of a field ambiguous. */
@@ -171,8 +173,8 @@ public final class DocumentReader {
             return new Document(row.lineNumber(), getId(source), getVersion(source), externalVersion, exportedSource);
         }
         Document document = new Document(row.lineNumber(), getId(source), getVersion(source), null, source);
-        if (idField != null) {
-            converter.checkId(idField, document.id());
+        if (idCheck != null) {
+            idCheck.checkId(document.id());
         }
         converter.convertSource(source.remove(METADATA_FIELDS));
         return document;

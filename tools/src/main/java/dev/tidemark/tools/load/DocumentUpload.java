@@ -241,7 +241,8 @@ public final class DocumentUpload {
         } else if (result.status() == 409 && versioning == Versioning.INITIAL) {
             rejectRow(new Row.Rejected(
                     item.lineNumber(),
-                    "document [" + item.id() + "] has a version above 0, so it may be newer than this row; pass"
+                    "document [" + item.id()
+                            + "] has a version above 0 or is deleted, so it may be newer than this row; pass"
                             + " --version-field NAME, or --overwrite if no writer uses external versions"));
 
         } else if (List.of(400, 409, 410, 413).contains(result.status())) {

@@ -38,7 +38,7 @@ final class MappedDateFormats {
     }
 
     void addFormat(String name) {
-        if (formatNames.add(name) && (dateOrder != null || customFormat != null)) {
+        if (formatNames.add(name)) {
             formats.add(DateFormat.parseFormat(name));
         }
         contradictsDateOrder |= dateOrder != null
@@ -67,6 +67,13 @@ final class MappedDateFormats {
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("[" + value.asString() + "] means " + isoText
                         + ", which the mapping's [format] " + formatNames + " cannot express"));
+    }
+
+    /** Throws {@link IllegalArgumentException} if one of these formats would take {@code value} for an epoch time by mistake. */
+    void checkEpochNumber(JsonNode value) {
+        if (value.isString() || value.isNumber()) {
+            formats.forEach(format -> EpochNumbers.checkReading(value.asString(), format));
+        }
     }
 
     /** Also true for an invalid date in the option's notation, which the server might read in another way. */

@@ -2,14 +2,15 @@ package dev.tidemark.tools.load;
 
 import dev.tidemark.mapping.FieldType;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,17 +23,17 @@ import tools.jackson.databind.node.ObjectNode;
 final class SourceConverter {
     private static final int MAX_REPORTED_FIELDS = 1_000;
     private static final Pattern ZERO_FRACTION = Pattern.compile("(-?\\d+)\\.00?");
-    private static final Pattern SPREADSHEET_EXPONENT = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
-
-    /** What databases and spreadsheets write for a null. The other missing values, such as NA, are also plausible strings. */
-    private static final Set<String> NULL_CELLS = Set.of("NULL", "null", "N/A", "#N/A", "\\N");
 
     private final InputFile file;
     private final Consumer<String> log;
     private final Map<String, ColumnConverter> convertersByPath = new HashMap<>();
     private final Map<String, String> currenciesByPath = new HashMap<>();
     private final Set<String> objectPaths = new HashSet<>(Set.of(""));
-    private final Map<String, Set<String>> copyTargetsByPath = new HashMap<>();
+    private final List<CopyChecks> copyChecks;
+
+    /** The fields whose CSV columns the server accepts only inside an object. Inner ones come first. */
+    private final Set<String> groupedPaths = new TreeSet<>(Comparator.reverseOrder());
+
     private final Map<String, MappedDateFormats> dateFormatsByPath = new HashMap<>();
     private final Set<String> mappedPaths = new HashSet<>();
     private final Set<String> reportedPaths = new HashSet<>();
@@ -42,47 +43,59 @@ final class SourceConverter {
         this.file = file;
         this.log = log;
         mappings.forEach(root -> addProperties("", root));
-        dateFormatsByPath.values().removeIf(MappedDateFormats::isDefault);
+        copyChecks = mappings.stream()
+                .filter(JsonNode::isObject)
+                .map(root -> new CopyChecks(file, root))
+                .toList();
         narrowConverters(FieldSample.createRoot(file.getSample()));
     }
 
     private void addProperties(String parentPath, JsonNode parentMapping) {
         parentMapping.path("properties").forEachEntry((name, mapping) -> {
             String path = FieldSample.joinPath(parentPath, name);
-            mappedPaths.add(path);
+            boolean isFirstMapping = mappedPaths.add(path);
             for (int dotIndex = path.indexOf('.'); dotIndex >= 0; dotIndex = path.indexOf('.', dotIndex + 1)) {
                 objectPaths.add(path.substring(0, dotIndex));
             }
-            addField(path, mapping);
+            addField(path, mapping, isFirstMapping);
             addProperties(path, mapping);
         });
     }
 
-    private void addField(String path, JsonNode mapping) {
-        // An object has no field type, and the inside of a nested field may have one that is not indexed.
-        FieldType type = FieldType.findType(mapping.path("type").asString("")).orElse(null);
-        if (type == null) {
-            return;
+    private void addField(String path, JsonNode mapping, boolean isFirstMapping) {
+        String typeName = mapping.path("type").asString("");
+        if (file.isCsv() && (typeName.equals("nested") || typeName.equals("geo_point"))) {
+            groupedPaths.add(path);
         }
-        ColumnConverter.create(type, mapping.path("scaling_factor").asDouble(0), file.getOptions())
-                .ifPresent(converter -> convertersByPath.putIfAbsent(path, converter));
-        if (type == FieldType.DATE) {
+        // An object has no field type, and the inside of a nested field may have one that is not indexed.
+        FieldType type = FieldType.findType(typeName).orElse(null);
+        if (type != null && isFirstMapping) {
+            addConverter(path, type, mapping);
+        }
+        if (type == FieldType.GEO_POINT && file.isCsv()) {
+            addConverter(path + ".lat", FieldType.DOUBLE, mapping);
+            addConverter(path + ".lon", FieldType.DOUBLE, mapping);
+        }
+        if (type == FieldType.DATE && (isFirstMapping || dateFormatsByPath.containsKey(path))) {
             dateFormatsByPath
                     .computeIfAbsent(path, _ -> new MappedDateFormats(file.getOptions()))
                     .addFormat(mapping.path("format").asString(MappedDateFormats.DEFAULT_FORMAT));
         }
-        Set<String> copyTargets = copyTargetsByPath.computeIfAbsent(path, _ -> new LinkedHashSet<>());
-        JsonNode copyTo = mapping.path("copy_to");
-        (copyTo.isString() ? List.of(copyTo) : copyTo).forEach(target -> copyTargets.add(target.asString("")));
-        mapping.path("fields").forEachEntry((name, multiField) -> {
-            copyTargets.add(path + "." + name);
-            addField(path + "." + name, multiField);
-        });
+    }
+
+    private void addConverter(String path, FieldType type, JsonNode mapping) {
+        ColumnConverter.create(type, mapping.path("scaling_factor").asDouble(0), file.getOptions())
+                .ifPresent(converter -> convertersByPath.putIfAbsent(path, converter));
+    }
+
+    private boolean hasCustomDateFormat(String path) {
+        MappedDateFormats dateFormats = dateFormatsByPath.get(path);
+        return dateFormats != null && !dateFormats.isDefault();
     }
 
     private void narrowConverters(FieldSample field) throws IOException {
         ColumnConverter converter = convertersByPath.get(field.path());
-        if (converter != null && !dateFormatsByPath.containsKey(field.path())) {
+        if (converter != null && !hasCustomDateFormat(field.path())) {
             List<String> texts = field.listTexts();
             converter = file.isCsv() ? converter.narrowTo(texts) : converter.narrowToJsonStrings(texts);
             convertersByPath.put(field.path(), converter);
@@ -114,17 +127,8 @@ final class SourceConverter {
                         + firstSymbol + "]; give the currency its own field, or map this one as keyword");
     }
 
-    /** Throws {@link IllegalArgumentException} if different rows may have {@code text} in place of their ids. */
-    void checkId(String path, String text) {
-        if (SPREADSHEET_EXPONENT.matcher(text).matches()) {
-            throw new IllegalArgumentException(
-                    "the id [" + text + "] is a rounded number; save the field [" + path + "] with all of its digits");
-        }
-        if (convertersByPath.containsKey(path)
-                ? ColumnConverter.isMissingValue(text)
-                : file.isCsv() && NULL_CELLS.contains(text)) {
-            throw new IllegalArgumentException("the id field [" + path + "] has the missing value [" + text + "]");
-        }
+    IdCheck createIdCheck(String path) {
+        return new IdCheck(path, !convertersByPath.containsKey(path));
     }
 
     /** Drops the fraction of a value such as {@code 1.0} in an integer field. Other notations, such as {@code 12E3}, may be codes. */
@@ -138,6 +142,19 @@ final class SourceConverter {
     /** Modifies {@code source}. Throws {@link IllegalArgumentException} if a value does not fit its field. */
     void convertSource(ObjectNode source) {
         convertValue("", source);
+        groupedPaths.forEach(path -> groupColumns(source, path));
+    }
+
+    private static void groupColumns(ObjectNode row, String path) {
+        for (String name : List.copyOf(row.propertyNames())) {
+            if (name.startsWith(path + ".")) {
+                if (row.has(path) && !row.get(path).isObject()) {
+                    throw new IllegalArgumentException(
+                            "the columns [" + path + "] and [" + name + "] both have a value");
+                }
+                row.withObjectProperty(path).set(name.substring(path.length() + 1), row.remove(name));
+            }
+        }
     }
 
     private JsonNode convertValue(String path, JsonNode value) {
@@ -153,38 +170,19 @@ final class SourceConverter {
             if (file.isCsv()) {
                 object.removeNulls();
             }
-        } else if (converter != null) {
-            return convertScalar(path, converter, value);
-        } else if (copyTargetsByPath.containsKey(path)) {
-            checkCopyTargets(path, value);
-        } else if (!value.isNull()
-                && !mappedPaths.contains(path)
-                && reportedPaths.size() < MAX_REPORTED_FIELDS
-                && reportedPaths.add(path)) {
-            log.accept("field [" + path + "] is not in the mappings: it is stored, but cannot be searched");
+        } else {
+            JsonNode converted = converter == null ? value : convertScalar(path, converter, value);
+            copyChecks.forEach(checks -> checks.checkValue(path, converted, converter != null));
+            if (converter == null
+                    && !value.isNull()
+                    && !mappedPaths.contains(path)
+                    && reportedPaths.size() < MAX_REPORTED_FIELDS
+                    && reportedPaths.add(path)) {
+                log.accept("field [" + path + "] is not in the mappings: it is stored, but cannot be searched");
+            }
+            return converted;
         }
         return value;
-    }
-
-    /** A string field keeps its text, so the server must read that text as the options do in each field that receives a copy. */
-    private void checkCopyTargets(String path, JsonNode value) {
-        for (String target : copyTargetsByPath.getOrDefault(path, Set.of())) {
-            ColumnConverter converter = convertersByPath.get(target);
-            if (converter == null || !file.getOptions().hasFormatFor(converter.type())) {
-                continue;
-            }
-            JsonNode converted = convertJsonValue(target, converter, value);
-            if (!converted.equals(value)) {
-                throw new IllegalArgumentException(
-                        "field [" + path + "]: " + value + " means " + converted + ", but the " + converter.type()
-                                + " field [" + target + "] would receive the unconverted text");
-            }
-        }
-    }
-
-    private JsonNode convertJsonValue(String path, ColumnConverter converter, JsonNode value) {
-        MappedDateFormats dateFormats = dateFormatsByPath.get(path);
-        return dateFormats == null ? converter.convertJsonValue(value) : dateFormats.convertValue(value, converter);
     }
 
     private JsonNode convertScalar(String path, ColumnConverter converter, JsonNode value) {
@@ -196,9 +194,17 @@ final class SourceConverter {
             if (conflict.isPresent()) {
                 throw new IllegalArgumentException(conflict.get());
             }
-            return file.isCsv() && !dateFormatsByPath.containsKey(path)
-                    ? converter.convertCell(value.asString())
-                    : convertJsonValue(path, converter, value);
+            MappedDateFormats dateFormats = dateFormatsByPath.get(path);
+            JsonNode converted;
+            if (dateFormats != null && !dateFormats.isDefault()) {
+                converted = dateFormats.convertValue(value, converter);
+            } else {
+                converted = file.isCsv() ? converter.convertCell(value.asString()) : converter.convertJsonValue(value);
+            }
+            if (dateFormats != null && converted.equals(value)) {
+                dateFormats.checkEpochNumber(value);
+            }
+            return converted;
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("field [" + path + "]: " + e.getMessage(), e);
         }

@@ -1,7 +1,6 @@
 package dev.tidemark.tools.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.tools.load.DocumentReader.Document;
@@ -10,11 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
 
 /** Converts one value for a field of an existing mapping. Each case has the mapping, the options, the value and the result. */
 class SourceConverterTest {
@@ -80,13 +82,117 @@ class SourceConverterTest {
                 .contains(expected);
     }
 
-    /** An expected failure: the number is sent as epoch milliseconds. Once it passes, keep only the inner assertion. */
-    @Test
-    void rejectsAJsonNumberThatTheServerWouldReadAs1970() throws IOException {
-        String result = convertRow("'type':'date'", null, "{\"_id\":1,\"value\":20240131}");
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            ; 20240131; false
+            ; 1706659200; false
+            ; 1706659200.5; false
+            ; 45322; false
+            ; 202401311030; false
+            ; 20240131103000; false
+            ; 1706659200000000; false
+            ; 0; true
+            ; 2024; true
+            ; 946684800000; true
+            ; -315619200000; true
+            ; 253402300799999; true
+            yyyy/MM/dd||epoch_millis; 20240131; false
+            yyyyMMdd||epoch_millis; 20240131; true
+            epoch_millis; 1706659200; false
+            epoch_second; 1706659200; true
+            epoch_second; 20240131; false
+            epoch_second; 1706659200000; false
+            """)
+    void rejectsAJsonNumberThatTheServerWouldReadAs1970(String format, String number, boolean isAccepted)
+            throws IOException {
+        String mapping = "'type':'date'" + (format == null ? "" : ",'format':'" + format + "'");
 
-        assertThatThrownBy(() -> assertThat(result).isNotEqualTo("{'value':20240131}"))
-                .isInstanceOf(AssertionError.class);
+        assertThat(convertRow(mapping, null, "{\"_id\":1,\"value\":" + number + "}"))
+                .contains(isAccepted ? "{'value':" + number + "}" : "is not a date");
+        if (!isAccepted) {
+            assertThat(convertRow(mapping, null, "_id;value\n1;" + number)).contains("is not a date");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            'type':'keyword','fields':{'number':{'type':'integer'}}; 42.5; has a fraction
+            'type':'keyword','fields':{'number':{'type':'integer'}}; 42; 'value':'42'
+            'type':'keyword','fields':{'number':{'type':'integer','ignore_malformed':true}}; XL; 'value':'XL'
+            'type':'keyword','fields':{'number':{'type':'double','ignore_malformed':true}}; 1,250; 'value':'1,250'
+            'type':'double','copy_to':'count'; 19.99; has a fraction
+            'type':'double','fields':{'cents':{'type':'scaled_float','scaling_factor':10}}; 19.99; would be rounded
+            'type':'long','fields':{'short':{'type':'float'}}; 16777217; more digits than the type float
+            'type':'keyword','copy_to':'label'; 2.5; [label.number]
+            'type':'keyword','copy_to':'day'; 20240131; is not a date
+            'type':'long','copy_to':'day'; 20240131; is not a date
+            """)
+    void checksTheValueThatEachCopyReceives(String mapping, String text, String expected) throws IOException {
+        assertThat(convertRow(mapping, null, "_id;value\n1;" + text)).contains(expected);
+        assertThat(convertRow(mapping, null, "{\"_id\":1,\"value\":[\"" + text + "\"]}")
+                        .replace("['", "'"))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"item_count, has a fraction", "weight, {'weight':2.5}"})
+    void checksTheValueThatATemplateCopies(String name, String expected) throws IOException {
+        assertThat(convertRow("'type':'keyword'", null, "{\"_id\":1,\"" + name + "\":2.5}"))
+                .contains(expected);
+    }
+
+    @Test
+    void readsTheTextOfACopyInTheFormatOfItsColumn() throws IOException {
+        String mapping = "'type':'keyword','fields':{'number':{'type':'double','ignore_malformed':true}}";
+
+        assertThat(convertRow(mapping, null, "_id;value\n1;1.250\n2;19,99")).contains("means 1250");
+        assertThat(convertRow(mapping, null, "_id;value\n1;1.250\n2;19.99")).isEqualTo("{'value':'1.250'}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            keyword; double; 1,234.50; {'value':'1,234.50'}
+            keyword; long; 2.5; has a fraction
+            double; long; 2.5; has a fraction
+            double; long; 2.0; {'value':2}
+            """)
+    void convertsForTheServingGenerationAndChecksForTheTarget(
+            String servingType, String targetType, String cell, String expected) throws IOException {
+        List<String> mappings = List.of("'type':'" + servingType + "'", "'type':'" + targetType + "'");
+
+        assertThat(convertRows(mappings, null, "_id;value\n1;" + cell))
+                .singleElement()
+                .asString()
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'type':'geo_point' | value.lat;value.lon | 48,13;11,5 | {'value':{'lat':48.13,'lon':11.5}}
+            'type':'geo_point' | value.lat;value.lon | N/A;N/A | {}
+            'type':'nested','properties':{'cm':{'type':'long'}} | value.cm;value.size | 4;M | {'value':{'cm':4,'size':'M'}}
+            """)
+    void groupsTheColumnsOfAPointOrANestedObject(String mapping, String header, String cells, String expected)
+            throws IOException {
+        assertThat(convertRow(mapping, null, "_id;" + header + "\n1;" + cells)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NaN", "Null", "NULL", "undefined", "<NA>", "#REF!", "#DIV/0!", "#NAME?", "#NV", "#####"})
+    void rejectsANullIdInEveryFileFormat(String id) throws IOException {
+        assertThat(convertRow("'type':'keyword'", null, "id;value\n" + id + ";a"))
+                .contains("missing value");
+        assertThat(convertRow("'type':'keyword'", null, "{\"id\":\"" + id + "\"}"))
+                .contains("missing value");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"None, missing value", "NA, missing value", "?, missing value", "#12, 'value'", "a1, 'value'"})
+    void rejectsTheRepetitionOfAnIdThatMayBeAMissingValue(String id, String expected) throws IOException {
+        List<String> results = convertRows(List.of("'type':'keyword'"), null, "_id;value\n" + id + ";a\n" + id + ";b");
+
+        assertThat(results.getFirst()).isEqualTo("{'value':'a'}");
+        assertThat(results.getLast()).contains(expected);
     }
 
     @Test
@@ -109,21 +215,32 @@ class SourceConverterTest {
                 .contains(expected);
     }
 
-    /** Returns the source with single quotes, or the reason for its rejection. */
     private String convertRow(String mapping, String option, String content) throws IOException {
+        return convertRows(List.of(mapping), option, content).getFirst();
+    }
+
+    /** Returns each row's source with single quotes, or the reason for its rejection. Each generation has one of {@code mappings}. */
+    private List<String> convertRows(List<String> mappings, String option, String content) throws IOException {
         InputOptions options = new InputOptions();
         new CommandLine(options)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .parseArgs(option == null ? new String[0] : new String[] {option});
-        String mappings = "{'properties':{'day':{'type':'date'},'value':{" + mapping + "}}}";
-        List<String> reasons = new ArrayList<>();
+        List<JsonNode> roots = mappings.stream()
+                .map(mapping -> "{'dynamic_templates':[{'counts':{'match':'*_count','mapping':{'copy_to':'count'}}}],"
+                        + "'properties':{'day':{'type':'date'},'count':{'type':'integer'},"
+                        + "'label':{'type':'keyword','fields':{'number':{'type':'long'}}},'value':{" + mapping + "}}}")
+                .map(root -> Json.MAPPER.readTree(root.replace('\'', '"')))
+                .toList();
+        List<String> results = new ArrayList<>();
+        Consumer<Row.Rejected> rejectionConsumer = row -> results.add(row.reason());
         try (InputFile file = new InputFile(Files.writeString(directory.resolve("input"), content), options, _ -> {})) {
-            Document document = new DocumentReader(
-                            file, List.of(Json.MAPPER.readTree(mappings.replace('\'', '"'))), _ -> {})
-                    .readDocument(row -> reasons.add(row.reason()));
-            return document == null
-                    ? reasons.getFirst()
-                    : document.source().toString().replace('"', '\'');
+            DocumentReader reader = new DocumentReader(file, roots, _ -> {});
+            for (Document document = reader.readDocument(rejectionConsumer);
+                    document != null;
+                    document = reader.readDocument(rejectionConsumer)) {
+                results.add(document.source().toString().replace('"', '\''));
+            }
         }
+        return results;
     }
 }
