@@ -55,7 +55,9 @@ public final class LocalCommand implements OptionalCommand {
     @Spec
     CommandSpec commandSpec;
 
-    @Command(name = "up", description = "Starts the cluster, waits until it is green, and writes DIR/endpoints.json.")
+    @Command(
+            name = "up",
+            description = "Starts the cluster, waits until it is green or holds writes, and writes DIR/endpoints.json.")
     void startCluster(@Mixin DirectoryOption directory, @Mixin LocalClusterOptions options) {
         LocalClusterSpec spec = options.toSpecBuilder().stopsWithParent(false).build();
         spec.settings().forEach(KnownSettings.REGISTRY::validateValue);

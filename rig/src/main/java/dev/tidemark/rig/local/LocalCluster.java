@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /**
      * Starts a cluster, with the data that {@code directory} has from an earlier run, and returns once every gateway
-     * reports green. After a failure no process is left, and the logs remain.
+     * reports green, or that home holds writes. After a failure no process is left, and the logs remain.
      */
     public static LocalCluster start(Path directory, LocalClusterSpec spec) {
         LocalCluster cluster = new LocalCluster(directory);
@@ -69,7 +70,7 @@ public final class LocalCluster implements AutoCloseable {
                 ClusterLauncher.launchCluster(cluster.directory, spec);
             });
             cluster.maybeBootstrapHome();
-            cluster.awaitGreen(START_TIMEOUT);
+            cluster.awaitGateways(START_TIMEOUT, LocalCluster::findStartProblem);
             return cluster;
         } catch (RuntimeException e) {
             if (launched.get()) {
@@ -295,12 +296,17 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every gateway reports green. Throws, with the end of a log, if a process is not running. */
     public void awaitGreen(Duration timeout) {
+        awaitGateways(timeout, LocalCluster::findHealthProblem);
+    }
+
+    private void awaitGateways(Duration timeout, Function<RestTarget, Optional<String>> problemFinder) {
         try (RestClient client = new RestClient(1, loadCredentials(getDirectory()))) {
-            awaitGreen(client, timeout);
+            awaitGateways(client, timeout, problemFinder);
         }
     }
 
-    private void awaitGreen(RestClient client, Duration timeout) {
+    private void awaitGateways(
+            RestClient client, Duration timeout, Function<RestTarget, Optional<String>> problemFinder) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         List<ClusterProcess> processes = listProcesses();
         for (NodeSpec node : getTopology().nodes()) {
@@ -311,7 +317,7 @@ public final class LocalCluster implements AutoCloseable {
             AtomicReference<String> problem = new AtomicReference<>("");
             boolean green = ClusterProcess.waitUntil(Duration.ofNanos(deadlineNanos - System.nanoTime()), () -> {
                 processes.forEach(ClusterProcess::requireRunning);
-                Optional<String> current = findHealthProblem(gateway);
+                Optional<String> current = problemFinder.apply(gateway);
                 current.ifPresent(problem::set);
                 return current.isEmpty();
             });
@@ -429,6 +435,21 @@ public final class LocalCluster implements AutoCloseable {
 
     private ClusterProcess createProcess(State state, String name) {
         return new ClusterProcess(state.clusterId(), name, state.pids().getOrDefault(name, 0L), getLogFile(name));
+    }
+
+    /** No region becomes green during a write hold, which only an operator ends. */
+    static Optional<String> findStartProblem(RestTarget gateway) {
+        return findHealthProblem(gateway).filter(_ -> !reportsWriteHold(gateway));
+    }
+
+    private static boolean reportsWriteHold(RestTarget gateway) {
+        try {
+            return gateway.execute(RestRequest.create("GET", "/_replication").withTimeout(HEALTH_TIMEOUT))
+                    .requireJson()
+                    .hasNonNull("write_hold");
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private static Optional<String> findHealthProblem(RestTarget gateway) {
