@@ -1,11 +1,13 @@
-# 1120. A restored home finishes the backup's aborted rebuild during the hold, and a hidden field returns
+# 1120. A restored home finished the backup's aborted rebuild during the hold, and a hidden field returned
 
 **Found by** an independent model tester, on real processes.
 
-**How it showed.** A restored home finishes the backup's aborted rebuild during the hold, and a hidden field returns.
+**How it showed.** The backup was taken during a rebuild that exposes `phone`, which the operator then aborted. Home's emptied region built it before `recover` ran. `recover` exited with 0, and every region returned `phone`.
 
-**Cause,** by reading. `RebuildMonitor` plans cutovers during a write hold, and `CatalogRecovery.canCopyIndex` takes that cutover for an operator's change. Planning none until a re-seed has begun should fix it, with 1121.
+**Cause.** `RebuildMonitor` planned cutovers during a write hold. Home then differed from the backup, so `CatalogRecovery` took the cutover for an operator's change.
 
-**Open.** No fix has been tried yet.
+**Fix.** During a hold, a rebuild that began before it neither switches a region nor fails, and no previous generation expires. Suspending every rebuild was rejected: after `reseed --before-load`, `load` asks for one.
 
-**Test.** `operator_restored_home_resumes_rebuild`, which is expected to fail.
+**Test.** `RebuildTest.suspendsTheRebuildOfABackupUntilTheWriteHoldEnds` and `keepsThePreviousGenerationDuringTheWriteHold`; `operator_restored_home_resumes_rebuild`.
+
+**Cost.** `keep_previous` starts again when the hold ends.

@@ -170,6 +170,11 @@ public record IndexMetadata(
         return generations.getLast();
     }
 
+    /** Returns the position of the creation, rebuild or rollback that made the target generation the target. */
+    public long getTargetSeqNo() {
+        return Math.max(getTargetGeneration().beginSeqNo(), rebuild == null ? 0 : rebuild.rollbackSeqNo());
+    }
+
     /** Returns a position that rises whenever the target generation begins, or its mappings change. */
     public long getTargetDefinitionSeqNo() {
         return Math.max(getTargetGeneration().beginSeqNo(), changes.definitionSeqNo());

@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.mapping.Layouts;
+import dev.tidemark.mapping.StrictWaiver;
 import dev.tidemark.protocol.history.CatalogTransition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -67,6 +68,8 @@ public final class CatalogRecovery {
             @Nullable Long deletedAtMillis,
             Map<String, RenderedLayout> layoutsByRegion,
             RenderedLayout targetLayout) {}
+
+    private record GenerationInUse(RenderedLayout layout, boolean isKeptForRollback) {}
 
     private final CatalogEditor editor;
     private final Catalog home;
@@ -131,7 +134,7 @@ public final class CatalogRecovery {
         return home.writeHold() != null
                 && homeEntry != null
                 && !hasOwnLayoutChange(homeEntry.index().changes())
-                && isDefinitionLost(id, homeEntry)
+                && (isDefinitionLost(id, homeEntry) || isRebuildStepLost(id, homeEntry))
                 && Objects.equals(describeDefinition(homeEntry), describeDefinition(findEntry(base, id)));
     }
 
@@ -145,6 +148,30 @@ public final class CatalogRecovery {
         Definition last = describeDefinition(findEntry(survivor, id));
         return !Objects.equals(last, describeDefinition(findEntry(base, id)))
                 && !Objects.equals(last, describeDefinition(homeEntry));
+    }
+
+    /**
+     * Returns whether home still has generations of the shared history that the survivor has dropped or replaced. A {@link Definition} omits
+     * those, but home validates the rows against them, and a rollback can return to them.
+     */
+    private boolean isRebuildStepLost(long id, @Nullable Entry homeEntry) {
+        IndexMetadata first = base.findIndex(id).orElse(null);
+        IndexMetadata last = survivor.findIndex(id).orElse(null);
+        return homeEntry != null
+                && first != null
+                && last != null
+                && homeEntry.index().getTargetSeqNo() <= sharedSeqNo
+                && !(Objects.equals(first.rebuild(), last.rebuild())
+                        && first.activeGenerations().equals(last.activeGenerations()))
+                && !describeGenerations(homeEntry.index()).equals(describeGenerations(settleIndex(last)));
+    }
+
+    private static List<GenerationInUse> describeGenerations(IndexMetadata index) {
+        return index.generations().stream()
+                .map(generation -> new GenerationInUse(
+                        RenderedLayout.renderLayout(generation.layout()),
+                        StrictWaiver.keepsStrict(index, generation.number())))
+                .toList();
     }
 
     /** Returns every index of the merged catalog by id. Those of {@code changedIds} get their lost changes of aliases. */
@@ -278,6 +305,9 @@ public final class CatalogRecovery {
                         + describeDifference(describeDefinition(last), describeDefinition(homeEntry)));
                 continue;
             }
+            if (isRebuildStepLost(id, homeEntry)) {
+                differences.add("index [" + name + "] had ended or advanced its rebuild");
+            }
             Map<String, Optional<Boolean>> lastAliases = collectAliases(last);
             List<String> aliases = listChangedKeys(collectAliases(findEntry(base, id)), lastAliases);
             aliases.retainAll(listChangedKeys(collectAliases(homeEntry), lastAliases));
@@ -340,15 +370,19 @@ public final class CatalogRecovery {
                 .orElse(null);
     }
 
+    /** Returns {@code index} as a re-seed leaves it. */
+    private IndexMetadata settleIndex(IndexMetadata index) {
+        return new CatalogEditor(home.withIndexes(List.of()), editor.seqNo(), editor.replicaCountsByRegion())
+                .addRestoredIndex(index, 1)
+                .indexes()
+                .getFirst();
+    }
+
     private @Nullable Definition describeDefinition(@Nullable Entry entry) {
         if (entry == null) {
             return null;
         }
-        IndexMetadata index = new CatalogEditor(
-                        home.withIndexes(List.of()), editor.seqNo(), editor.replicaCountsByRegion())
-                .addRestoredIndex(entry.index(), 1)
-                .indexes()
-                .getFirst();
+        IndexMetadata index = settleIndex(entry.index());
         Map<Layout, RenderedLayout> renderedLayouts = new HashMap<>();
         index.generations()
                 .forEach(generation ->

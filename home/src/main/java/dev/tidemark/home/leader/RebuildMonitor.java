@@ -89,7 +89,7 @@ final class RebuildMonitor {
             if (building || !build.observed) {
                 updateProgress(build, replicas, building ? countActiveDocuments(status, index) : 0);
             }
-            if (!building) {
+            if (!building || isSuspendedByHold(catalog, index)) {
                 continue;
             }
             updateReadiness(build, index, status, replicas);
@@ -108,7 +108,14 @@ final class RebuildMonitor {
                 return next;
             }
         }
-        return releaseExpiredGeneration(editor);
+        return catalog.writeHold() == null ? releaseExpiredGeneration(editor) : catalog;
+    }
+
+    /** The lost history may have ended a rebuild that began before the write hold. */
+    private static boolean isSuspendedByHold(Catalog catalog, IndexMetadata index) {
+        return catalog.writeHold() != null
+                && index.getTargetSeqNo()
+                        < Math.max(catalog.history().findRestoreSeqNo(catalog.seqNo()), catalog.knownLossSeqNo());
     }
 
     private Catalog planCutover(CatalogEditor editor, IndexMetadata index, String region) {
@@ -256,10 +263,8 @@ final class RebuildMonitor {
 
     private void updateReadiness(
             Build build, IndexMetadata index, RegionStatus status, Map<ShardId, Map<String, ReplicaStatus>> replicas) {
-        Generation target = index.getTargetGeneration();
         // A report from before a rollback may list replicas that the region has deleted since.
-        long rollbackSeqNo = CatalogEditor.getRebuild(index).rollbackSeqNo();
-        long beginSeqNo = Math.max(target.beginSeqNo(), rollbackSeqNo);
+        long beginSeqNo = index.getTargetSeqNo();
         build.ready = build.condition.evaluateReport(
                 index, status, replicas, replica -> isCurrent(replica, beginSeqNo), loop.getNanoTime());
     }

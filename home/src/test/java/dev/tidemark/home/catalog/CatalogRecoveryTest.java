@@ -37,6 +37,11 @@ class CatalogRecoveryTest {
         }
         base = setAliases(base, "items", "shop");
         base = new DeletedIndexEditor(createEditor(base)).deleteIndex("customers", 1);
+        backUpCatalog(base);
+    }
+
+    private void backUpCatalog(Catalog catalog) {
+        base = catalog;
         survivor = base.withSeqNo(SHARED_SEQ_NO);
         home = base.withSeqNo(RESUME_SEQ_NO).withWriteHold(WriteHold.createForBackup(base, SHARED_SEQ_NO));
     }
@@ -91,6 +96,46 @@ class CatalogRecoveryTest {
         assertThat(getLayout(home, "added").indexingVersion()).isEqualTo(2);
         assertThat(home.getIndex("added").id())
                 .isEqualTo(survivor.getIndex("added").id());
+    }
+
+    @Test
+    void repeatsTheAbortOfTheRebuildInTheBackup() {
+        backUpCatalog(beginRebuild(base, "{'cutover':'manual'}"));
+        survivor = createEditor(survivor).abortRebuild("items");
+
+        recoverCatalog("index [items] had ended or advanced its rebuild");
+
+        assertThat(home.getIndex("items").generations()).hasSize(1);
+        assertThat(getLayout(home, "items")).isEqualTo(getLayout(survivor, "items"));
+    }
+
+    @Test
+    void repeatsTheDeletionOfAPreviousGeneration() {
+        backUpCatalog(cutOverRegions(beginRebuild(base, "{'keep_previous':'1h'}"), "us", "eu"));
+        survivor = createEditor(survivor).releaseRetainedGeneration("items");
+
+        recoverCatalog("index [items] had ended or advanced its rebuild");
+
+        assertThat(home.getIndex("items").generations()).hasSize(1);
+        assertThat(getLayout(home, "items")).isEqualTo(getLayout(survivor, "items"));
+    }
+
+    @Test
+    void repeatsTheLastCutoverOfTheRebuildInTheBackup() {
+        backUpCatalog(cutOverRegions(beginRebuild(base, "{}"), "us"));
+        survivor = cutOverRegions(survivor, "eu");
+
+        recoverCatalog("index [items] had ended or advanced its rebuild");
+
+        assertThat(home.getIndex("items").generations()).hasSize(1);
+    }
+
+    @Test
+    void keepsARebuildThatHasNotChangedSinceTheBackup() {
+        backUpCatalog(beginRebuild(base, "{}"));
+
+        assertThat(createRecovery().mergeCatalogs()).isSameAs(home);
+        assertThat(createRecovery().listDifferences()).isEmpty();
     }
 
     @Test
@@ -187,6 +232,23 @@ class CatalogRecoveryTest {
 
     private static CatalogEditor createEditor(Catalog catalog) {
         return new CatalogEditor(catalog, catalog.seqNo() + 1, Map.of());
+    }
+
+    private static Catalog beginRebuild(Catalog catalog, String options) {
+        return createEditor(catalog)
+                .beginRebuild(
+                        "items",
+                        parseLayout(HIDING_MAPPINGS, 3),
+                        RebuildOptions.extractOptions(parseObject(options)),
+                        _ -> true);
+    }
+
+    private static Catalog cutOverRegions(Catalog catalog, String... regions) {
+        Catalog next = catalog;
+        for (String region : regions) {
+            next = createEditor(next).cutOverRegion(next.getIndex("items"), region);
+        }
+        return next;
     }
 
     private static Catalog setAliases(Catalog catalog, String indexName, String... aliases) {

@@ -11,10 +11,14 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.protocol.home.AbortRebuildRequest;
 import dev.tidemark.protocol.home.AllowCutoverRequest;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
@@ -26,6 +30,7 @@ import dev.tidemark.protocol.home.GetReplicationRequest;
 import dev.tidemark.protocol.home.RebuildStatus;
 import dev.tidemark.protocol.home.RebuildStatus.State;
 import dev.tidemark.protocol.home.ReleaseGenerationRequest;
+import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.ReplicationStatus;
 import dev.tidemark.protocol.home.RollBackRebuildRequest;
 import dev.tidemark.protocol.home.RollBackRegionRequest;
@@ -143,6 +148,52 @@ class RebuildTest {
         assertThat(getStatus().error())
                 .contains("document [a]", "field [phone]")
                 .doesNotContain("secret");
+    }
+
+    @Test
+    void suspendsTheRebuildOfABackupUntilTheWriteHoldEnds() {
+        beginRebuild("{}");
+        restoreCurrentState();
+
+        List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 1));
+
+        home.call(new ReleaseWriteHoldRequest());
+        List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 2, "eu", 2));
+    }
+
+    @Test
+    void completesARebuildThatBeganDuringTheWriteHold() {
+        restoreCurrentState();
+        beginRebuild("{}");
+
+        List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 2, "eu", 2));
+    }
+
+    @Test
+    void keepsThePreviousGenerationDuringTheWriteHold() {
+        beginRebuild("{'keep_previous':'1s'}");
+        List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+        restoreCurrentState();
+
+        for (int second = 0; second < 3; second++) {
+            List.of("us", "eu").forEach(this::reportReady);
+            home.simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(getIndex().findRetainedGeneration()).isPresent();
+    }
+
+    private void restoreCurrentState() {
+        home.simulation.runFor(Duration.ofSeconds(1));
+        AppliedState saved = home.getApplied();
+        Catalog restored = saved.catalog()
+                .withHistory(saved.catalog().extendHistory(1, saved.seqNo(), EpochCause.RESTORE))
+                .withWriteHold(WriteHold.createForBackup(saved.catalog(), saved.seqNo() - 1));
+        home.restoreState(new AppliedState(saved.position(), saved.seqNo(), saved.tick(), restored));
     }
 
     @Test
