@@ -62,4 +62,19 @@ public final class SourceMappings {
     public boolean hidesPath(String path) {
         return HiddenFields.hidesPath(schema, path);
     }
+
+    /** Returns whether a scalar at {@code path} is hidden, and is no mapped number, whose exact value any search can read. */
+    public boolean concealsPath(String path) {
+        return hidesPath(path) && !(findMapping(path) instanceof NumericMapping number && number.isSearchable());
+    }
+
+    /** Returns whether the {@code excludes} of the mapping's {@code _source} may select a path below {@code path}. */
+    public boolean mayExcludeDescendant(String path) {
+        String childPrefix = path + ".";
+        return schema.getSourceExcludes().stream().anyMatch(pattern -> {
+            int wildcardIndex = pattern.indexOf('*');
+            return pattern.startsWith(childPrefix)
+                    || (wildcardIndex >= 0 && childPrefix.startsWith(pattern.substring(0, wildcardIndex)));
+        });
+    }
 }

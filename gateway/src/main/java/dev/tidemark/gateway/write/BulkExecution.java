@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.write;
 
+import dev.tidemark.protocol.access.Access;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
@@ -36,6 +37,7 @@ final class BulkExecution {
     private final WriteForwarder forwarder;
     private final Executor workers;
     private final EventLoop loop;
+    private final Access role;
     private final List<WriteResult> results;
 
     /** Those of the next sub-batch. */
@@ -53,6 +55,7 @@ final class BulkExecution {
             WriteOptions options) {
         this.loop = loop;
         this.request = request;
+        this.role = request.authorizeRequest();
         this.items = items;
         this.forwarder = forwarder;
         this.workers = workers;
@@ -70,7 +73,7 @@ final class BulkExecution {
                 end++) {
             WriteItem item = items.get(end);
             if (item.error() == null && unsentResult == null) {
-                WriteOperation operation = item.toOperation(request.getBody());
+                WriteOperation operation = item.toOperation(request.getBody()).restrictToRole(role);
                 subBatch.add(operation);
                 subBatchBytes += operation.body().length + operation.id().length();
             }

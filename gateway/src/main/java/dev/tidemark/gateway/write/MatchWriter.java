@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.write;
 
+import dev.tidemark.protocol.access.Access;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
@@ -28,6 +29,7 @@ final class MatchWriter {
     private static final long RETRY_DELAY_MILLIS = 200;
 
     private final RestRequest request;
+    private final Access role;
     private final HomeClient home;
     private final WriteForwarder forwarder;
     private final WriteOptions options;
@@ -45,6 +47,7 @@ final class MatchWriter {
             EventLoop loop) {
         this.loop = loop;
         this.request = request;
+        this.role = request.authorizeRequest();
         this.home = home;
         this.forwarder = forwarder;
         this.options = options.withDefaultPriority(WritePriority.LOW);
@@ -83,7 +86,7 @@ final class MatchWriter {
      * another index has. Operations that are refused for lack of capacity are sent again, until {@code timeout} passes without progress.
      */
     CompletableFuture<List<WriteResult>> sendPage(IndexCondition condition, List<WriteOperation> operations) {
-        return sendWithRetries(condition, operations, System.nanoTime());
+        return sendWithRetries(condition, operations.stream().map(operation -> operation.restrictToRole(role)).toList(), System.nanoTime());
     }
 
     private CompletableFuture<List<WriteResult>> sendWithRetries(

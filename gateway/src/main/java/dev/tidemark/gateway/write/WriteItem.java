@@ -32,4 +32,5 @@ record WriteItem(
                 : Arrays.copyOfRange(requestBody, bodyStart, bodyEnd);
         return new WriteOperation(type, indexName, Objects.requireNonNull(id), body, condition);
     }
+
 }

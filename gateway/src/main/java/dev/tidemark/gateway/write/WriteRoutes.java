@@ -119,10 +119,8 @@ public final class WriteRoutes {
         if (error != null) {
             throw error.toException();
         }
-        return ConnectionCheck.sendUnlessAbandoned(
-                        request,
-                        workers,
-                        () -> forwarder.sendOperation(item.toOperation(request.getBody()), writeOptions))
+        WriteOperation operation = item.toOperation(request.getBody()).restrictToRole(request.authorizeRequest());
+        return ConnectionCheck.sendUnlessAbandoned(request, workers, () -> forwarder.sendOperation(operation, writeOptions))
                 .thenCompose(result -> finishWrites(request, writeOptions, List.of(item), List.of(result)))
                 .thenApply(results -> addMinWatermarkHeader(
                         results,

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.search;
 
+import dev.tidemark.protocol.home.WriteOperation;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.ApiError;
@@ -69,6 +71,8 @@ final class SearchServer implements HomeClient, AutoCloseable {
 
     /** Home refuses the operations of a low-priority request after this many. */
     volatile int maxLowPriorityCount = Integer.MAX_VALUE;
+
+    final List<WriteOperation> receivedOperations = new CopyOnWriteArrayList<>();
 
     volatile boolean receivedCancellation;
 
@@ -165,6 +169,7 @@ final class SearchServer implements HomeClient, AutoCloseable {
     }
 
     private WriteResponse applyDeletes(WriteRequest request) {
+        receivedOperations.addAll(request.operations());
         if (request.cancelledRequestId() != null) {
             receivedCancellation = true;
         }

@@ -1,5 +1,8 @@
 package dev.tidemark.home.write;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.home.write.JsonMembers.Member;
 import dev.tidemark.home.write.UpdateScript.Operator;
@@ -19,35 +22,78 @@ final class HiddenValueGuard {
 
     /** Returns whether {@code edit} supplies a hidden value, of which the result {@code noop} would confirm a guess. */
     static boolean suppliesHiddenValue(SourceEdit edit, IndexRules index) {
-        return index.hidesFields() && hasHiddenValue(edit.buildSuppliedValues(), _ -> true, index);
+        return index.hidesFields() && replacesPath(edit.buildSuppliedValues(), index::hidesPath, index);
+    }
+
+    /** Returns whether {@code edit} supplies a value that no search can read, of which an attribute update would confirm a guess. */
+    static boolean suppliesConcealedValue(SourceEdit edit, IndexRules index) {
+        return index.hidesFields() && replacesPath(edit.buildSuppliedValues(), index::concealsPath, index);
     }
 
     /** Returns whether {@code patch} clears a hidden path, at which a refusal would confirm a guess of a stored key. */
     static boolean clearsHiddenPath(byte[] patch, IndexRules index) {
-        return index.hidesFields() && hasHiddenValue(patch, UnmappedPrefixes::isCleared, index);
+        Predicate<String> isHidden = cacheResults(index::hidesPath);
+        return index.hidesFields()
+                && hasMatchingValue(patch, (path, value) -> UnmappedPrefixes.isCleared(value) && isHidden.test(path));
     }
 
-    private static boolean hasHiddenValue(byte[] patch, Predicate<Member> valueFilter, IndexRules index) {
+    /** An array of objects replaces the stored ones with their hidden members. */
+    private static boolean replacesPath(byte[] patch, Predicate<String> pathFilter, IndexRules index) {
+        Predicate<String> isSelected = cacheResults(pathFilter);
+        Predicate<String> mayHaveHiddenMembers = cacheResults(index::mayExcludeDescendant);
+        return hasMatchingValue(patch, (path, value) -> {
+            List<Member> children = value.listChildren();
+            return (children.isEmpty() && isSelected.test(path))
+                    || (value.isArray()
+                            && (children.isEmpty() || children.stream().anyMatch(Member::isObject))
+                            && mayHaveHiddenMembers.test(path));
+        });
+    }
+
+    /** The elements of an array repeat their paths. */
+    private static Predicate<String> cacheResults(Predicate<String> pathFilter) {
+        Map<String, Boolean> resultsByPath = new HashMap<>();
+        return path -> resultsByPath.computeIfAbsent(path, pathFilter::test);
+    }
+
+    private static boolean hasMatchingValue(byte[] patch, BiPredicate<String, Member> filter) {
         Set<String> paths = new HashSet<>();
         return JsonMembers.splitObject(patch, 0).stream()
-                .anyMatch(member -> hasHiddenPath(member.name(), member, valueFilter, paths, index));
+                .anyMatch(member -> hasMatchingValue(member.name(), member, filter, paths));
     }
 
-    private static boolean hasHiddenPath(
-            String path, Member value, Predicate<Member> valueFilter, Set<String> checkedPaths, IndexRules index) {
-        if (path.length() > MAX_PATH_LENGTH || checkedPaths.size() > MAX_PATH_COUNT) {
+    private static boolean hasMatchingValue(
+            String path, Member value, BiPredicate<String, Member> filter, Set<String> visitedPaths) {
+        if (path.length() > MAX_PATH_LENGTH || visitedPaths.size() > MAX_PATH_COUNT) {
             return true;
         }
-        List<Member> children = value.listChildren();
-        return children.isEmpty()
-                ? valueFilter.test(value) && checkedPaths.add(path) && index.hidesPath(path)
-                : children.stream()
-                        .anyMatch(child -> hasHiddenPath(
-                                value.isObject() ? path + "." + child.name() : path,
-                                child,
-                                valueFilter,
-                                checkedPaths,
-                                index));
+        visitedPaths.add(path);
+        return filter.test(path, value)
+                || value.listChildren().stream()
+                        .anyMatch(child -> hasMatchingValue(
+                                value.isObject() ? path + "." + child.name() : path, child, filter, visitedPaths));
+    }
+
+    /**
+     * Throws status 403 if {@code edit} is a script that reads a value which no search can read. Whether its sum overflows would compare
+     * that value with a chosen one. The check does not depend on the document.
+     */
+    static void checkScript(SourceEdit edit, IndexRules index) {
+        if (!index.hidesFields() || !(edit instanceof UpdateScript script)) {
+            return;
+        }
+        for (UpdateScript.Statement statement : script.statements()) {
+            List<String> parentKeys = statement.keys().subList(0, statement.keys().size() - 1);
+            boolean readsValue = statement.operator() != Operator.ASSIGN
+                    || (!parentKeys.isEmpty() && index.hidesPath(String.join(".", parentKeys)));
+            if (readsValue && index.concealsPath(statement.getFieldName())) {
+                throw new ApiException(
+                        403,
+                        "security_exception",
+                        "a script that reads the hidden field [" + statement.getFieldName()
+                                + "] needs an API key with the role [admin], unless that field is mapped as a searchable number");
+            }
+        }
     }
 
     /** Returns one error for every {@code failure} of status 400 of a script that reads a hidden path. Even its type would tell which statement failed. */

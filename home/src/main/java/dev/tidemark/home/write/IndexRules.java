@@ -124,6 +124,15 @@ final class IndexRules {
         return hidesFields && rootPath.getGenerations().stream().anyMatch(generation -> generation.hidesPath(path));
     }
 
+    /** See {@link SourceMappings#concealsPath}. */
+    boolean concealsPath(String path) {
+        return hidesFields && rootPath.getGenerations().stream().anyMatch(generation -> generation.concealsPath(path));
+    }
+
+    boolean mayExcludeDescendant(String path) {
+        return rootPath.getGenerations().stream().anyMatch(generation -> generation.mayExcludeDescendant(path));
+    }
+
     boolean hidesFields() {
         return hidesFields;
     }
@@ -204,8 +213,10 @@ final class IndexRules {
 
     private void checkLength(String id, byte[] source) {
         if (exceedsMaxLength(source)) {
-            throw ApiException.illegalArgument("document [" + id + "] has " + source.length
-                    + " bytes, over the limit of " + maxDocumentBytes + " (setting [limits.max_document_bytes])");
+            // The length of a merged source includes its hidden values.
+            String length = hidesFields ? "is" : "has " + source.length + " bytes,";
+            throw ApiException.illegalArgument("document [" + id + "] " + length + " over the limit of "
+                    + maxDocumentBytes + " (setting [limits.max_document_bytes])");
         }
     }
 

@@ -46,6 +46,9 @@ public final class ParsedWrite {
         condition = update == null ? requestCondition : update.mergeCondition(requestCondition);
         WriteParameters.checkCondition(operation.type(), condition, update != null && update.upsert() != null);
         index = schema.getIndexRules(operation.indexName());
+        if (update != null && operation.concealsHiddenValues()) {
+            HiddenValueGuard.checkScript(update.edit(), index);
+        }
         key = new DocumentKey(index.getIndexId(), operation.id());
         this.checks = checks;
         bodyCost = operation.type() == WriteOperation.Type.INDEX || operation.type() == WriteOperation.Type.CREATE
@@ -155,7 +158,8 @@ public final class ParsedWrite {
         checkSeqNo(current);
         Outcome outcome = current.kind() == Kind.LIVE ? Outcome.UPDATED : Outcome.CREATED;
         // Putting the same source is how a client makes every replica index a document again.
-        AttributeState attributes = Arrays.equals(current.source(), operation.body())
+        // The feed shows an attribute update as such, which would tell that the hidden values are the stored ones.
+        AttributeState attributes = index.hidesFields() || Arrays.equals(current.source(), operation.body())
                 ? null
                 : findAttributeUpdate(current, operation.body());
         boolean isPut = attributes == null || AttributeRules.hasLongerKey(operation.body(), attributes.patch());
@@ -220,7 +224,7 @@ public final class ParsedWrite {
         if (!merged.changed() && detectsNoop(body)) {
             return createNoop(current);
         }
-        AttributeState attributes = findAttributeUpdate(current, merged.source());
+        AttributeState attributes = HiddenValueGuard.suppliesConcealedValue(body.edit(), index) ? null : findAttributeUpdate(current, merged.source());
         IndexingCost cost = attributes == null || index.needsValidation(current, attributes.patch())
                 ? index.validateMerged(key.id(), merged, body.edit(), current, checks)
                 : IndexingCost.ZERO;
@@ -292,7 +296,11 @@ public final class ParsedWrite {
     /** A write with {@code if_max_seq_no} must not conflict with an earlier transmission of itself. */
     private boolean isAlreadyApplied(DocumentState current) {
         return VersionRules.hasVersionsOfWrite(current, isDelete(), condition)
-                && (isDelete() ? current.kind() == Kind.DELETED : Arrays.equals(current.source(), operation.body()));
+                && (isDelete() ? current.kind() == Kind.DELETED : mayCompareSource() && Arrays.equals(current.source(), operation.body()));
+    }
+
+    private boolean mayCompareSource() {
+        return !(operation.concealsHiddenValues() && index.hidesFields());
     }
 
     private void checkSeqNo(DocumentState current) {

@@ -1,5 +1,13 @@
 package dev.tidemark.home.leader;
 
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
+import java.util.function.Function;
+import dev.tidemark.protocol.home.WriteCondition.VersionType;
+import dev.tidemark.protocol.home.WriteCondition;
+import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.protocol.access.Access;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
@@ -157,15 +165,78 @@ class ScriptedUpdateTest {
         assertThat(errors).hasSize(1).doesNotContainNull();
     }
 
-    /** An expected failure: the status tells whether a sum overflows. Once it passes, keep only the inner assertion. */
-    @Test
-    void hasOneStatusWhateverTheHiddenValue() {
-        Set<Integer> statuses = new HashSet<>();
-        for (String source : List.of("{'cost':0}", "{'cost':1}")) {
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "ctx._source.secret += 9223372036854775807; ctx._source.secret -= 9223372036854775807",
+        "ctx._source.secret.anna++",
+        "ctx._source.secret.anna = 1"})
+    void hasOneStatusWhateverTheHiddenValue(String script) {
+        for (String source : List.of("{'secret':0}", "{'secret':1}", "{'secret':{'anna':0}}", "{}")) {
             home.write(createIndexWrite("a", source));
-            statuses.add(
-                    executeScript("ctx._source.cost += 9223372036854775807; ctx._source.cost -= 9223372036854775807")
-                            .getHttpStatus());
+
+            assertThat(writeAs(Access.WRITE, createScriptedUpdate(script)).getHttpStatus()).isEqualTo(403);
+        }
+    }
+
+    @Test
+    void incrementsAHiddenNumberThatTheKeyCanRead() {
+        home.write(createIndexWrite("a", "{'cost':1,'secret':1}"));
+
+        writeAs(Access.WRITE, createScriptedUpdate("ctx._source.secret = 5; ctx._source.cost++"));
+        writeAs(Access.ADMIN, createScriptedUpdate("ctx._source.secret++"));
+
+        assertThat(home.getLastSource()).isEqualTo("{'cost':2,'secret':6}");
+    }
+
+    /** The change feed shows the type of the record. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'secret':'anna'  | 'secret':['anna']
+            'bids':[{'a':1}] | 'bids':[{'a':1,'limit':7}]
+            """)
+    void confirmsNoGuessOfAHiddenValueByAnAttributeUpdate(String guess, String otherMember) {
+        for (WriteOperation write : List.of(
+                createUpdate("a", "{'doc':{'views':2," + guess + "}}"),
+                createUpdate("a", "{'doc':{" + guess + "}}"),
+                createIndexWrite("a", "{'views':2," + guess + "}"))) {
+            for (String member : List.of(guess, otherMember)) {
+                home.write(createIndexWrite("a", "{'views':1," + member + "}"));
+
+                assertThat(writeAs(Access.WRITE, write).outcome()).isEqualTo(Outcome.UPDATED);
+                assertThat(getLastDocumentRecord()).isInstanceOf(DocumentRecord.Put.class);
+            }
+        }
+    }
+
+    @Test
+    void keepsTheAttributeUpdatesOfFieldsThatSearchesCanRead() {
+        home.write(createIndexWrite("a", "{'views':1,'secret':'anna'}"));
+        writeAs(Access.WRITE, createUpdate("a", "{'doc':{'views':2}}"));
+
+        assertThat(getLastDocumentRecord()).isInstanceOf(DocumentRecord.Update.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WRITE, anna, 409", "WRITE, ben, 409", "ADMIN, anna, 200"})
+    void confirmsNoGuessOfAHiddenValueByARepeatedWrite(Access role, String guess, int expectedStatus) {
+        WriteCondition condition = new WriteCondition(VersionType.EXTERNAL_GTE, 5L, null, null, 0L, false);
+        Function<String, WriteOperation> writeFactory = value -> new WriteOperation(
+                WriteOperation.Type.INDEX, INDEX_NAME, "a", ("{\"secret\":\"" + value + "\"}").getBytes(UTF_8), condition);
+        home.write(writeFactory.apply("anna"));
+
+        assertThat(writeAs(role, writeFactory.apply(guess)).getHttpStatus()).isEqualTo(expectedStatus);
+    }
+
+    /** An expected failure: the limit on a document applies to its hidden values too. Once it passes, keep only the inner assertion. */
+    @Test
+    void hasOneStatusWhateverTheSizeOfAHiddenValue() {
+        int maxBytes = Math.toIntExact(Settings.DEFAULTS.get(CoreSettings.MAX_DOCUMENT_BYTES));
+        Set<Integer> statuses = new HashSet<>();
+        for (int length : List.of(1, 100)) {
+            home.write(createIndexWrite("a", "{'secret':'" + "x".repeat(length) + "'}"));
+            WriteResult result = writeAs(
+                    Access.WRITE, createUpdate("a", "{'doc':{'padding':'" + "x".repeat(maxBytes - 50) + "'}}"));
+            statuses.add(result.getHttpStatus());
         }
 
         assertThatThrownBy(() -> assertThat(statuses).hasSize(1)).isInstanceOf(AssertionError.class);
@@ -228,9 +299,20 @@ class ScriptedUpdateTest {
     }
 
     private WriteResult executeScript(String script) {
+        return home.write(createScriptedUpdate(script)).getFirst();
+    }
+
+    private static WriteOperation createScriptedUpdate(String script) {
         String body = "{\"script\":{\"source\":%s,\"lang\":\"painless\",\"params\":%s}}"
                 .formatted(Json.MAPPER.writeValueAsString(script), PARAMETERS.replace('\'', '"'));
-        return home.write(new WriteOperation(WriteOperation.Type.UPDATE, INDEX_NAME, "a", body.getBytes(UTF_8), null))
-                .getFirst();
+        return new WriteOperation(WriteOperation.Type.UPDATE, INDEX_NAME, "a", body.getBytes(UTF_8), null);
+    }
+
+    private WriteResult writeAs(Access role, WriteOperation operation) {
+        return home.write(operation.restrictToRole(role)).getFirst();
+    }
+
+    private LogRecord getLastDocumentRecord() {
+        return home.listCommittedRecords().stream().filter(DocumentRecord.class::isInstance).toList().getLast();
     }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowRecreate whether the write may start a deleted id again, whatever the settings of its index
  * @param exportedExternalVersion that of an exported document, whose {@code _version} is {@code version}; else null
  * @param queryMatch relaxes {@code ifSeqNo}; null unless a query with known fields has selected the document
+ * @param concealsHiddenValues whether the client may not see hidden fields, so that the result must not depend on their values
  */
 public record WriteCondition(
         VersionType versionType,
@@ -21,7 +22,8 @@ public record WriteCondition(
         @Nullable Long ifMaxSeqNo,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowRecreate,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExternalVersion exportedExternalVersion,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable QueryMatch queryMatch) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable QueryMatch queryMatch,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean concealsHiddenValues) {
     public static final WriteCondition NONE = new WriteCondition(VersionType.INTERNAL, null, null, null);
 
     public WriteCondition(
@@ -47,12 +49,16 @@ public record WriteCondition(
             @Nullable Long ifMaxSeqNo,
             boolean allowRecreate,
             @Nullable ExternalVersion exportedExternalVersion) {
-        this(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo, allowRecreate, exportedExternalVersion, null);
+        this(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo, allowRecreate, exportedExternalVersion, null, false);
     }
 
     /** Returns the condition of a write to a document that a query has matched at {@code seqNo}. */
     public static WriteCondition ofMatch(long seqNo, @Nullable QueryMatch queryMatch) {
-        return new WriteCondition(VersionType.INTERNAL, null, seqNo, 1L, null, false, null, queryMatch);
+        return new WriteCondition(VersionType.INTERNAL, null, seqNo, 1L, null, false, null, queryMatch, false);
+    }
+
+    WriteCondition concealHiddenValues() {
+        return new WriteCondition(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo, allowRecreate, exportedExternalVersion, queryMatch, true);
     }
 
     /** Returns whether the write restores one that home has lost, as a row of an export does. */

@@ -1,5 +1,7 @@
 package dev.tidemark.protocol.home;
 
+import dev.tidemark.protocol.access.Access;
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,18 @@ public record WriteOperation(
     /** See {@link WriteCondition#restoresLostWrite}. */
     public boolean restoresLostWrite() {
         return condition != null && condition.restoresLostWrite();
+    }
+
+    /** Returns this write as a key with {@code role} may execute it. Only an update and {@code if_max_seq_no} read the stored source. */
+    public WriteOperation restrictToRole(Access role) {
+        WriteCondition base = Objects.requireNonNullElse(condition, WriteCondition.NONE);
+        return role != Access.ADMIN && (type == Type.UPDATE || base.ifMaxSeqNo() != null)
+                ? new WriteOperation(type, indexName, id, body, base.concealHiddenValues())
+                : this;
+    }
+
+    public boolean concealsHiddenValues() {
+        return condition != null && condition.concealsHiddenValues();
     }
 
     /** The action, named as in a bulk request. */
