@@ -22,6 +22,20 @@ A region that still built a missed generation applied that one's filter instead 
 
 **Cost.** A rebuild that hides a field switches nowhere until every connected region has caught up to the announcement. Until then `PUT _mapping` answers `"acknowledged": false`.
 
-**Remainder.** A region that is cut off at the cutover returns the field until it has caught up, also after it has reconnected. Closing that needs a message that overtakes the log, which was not tried.
-
 **Tests.** `RebuildTest.hidesAFieldInARegionThatIsFarBehindBeforeTheFirstCutover`, `CanaryRegionTest.appliesAnAnnouncedFilterInARegionThatHasMissedACutover` and `announcesAFilterAgainToARegionThatIsReleasedLater`.
+
+## A region that is cut off
+
+**How it showed.** `PUT _mapping` answered `"acknowledged": true` while a region was cut off. That region returned the field after it had reconnected, until it had caught up.
+
+**Cause.** The acknowledgement waited only for the gateway's own region.
+
+**Fix.** A region that is cut off cannot learn of the change, so the fix limits what home reports. The status of a rebuild lists the regions whose last reported read point still returns a field that the target hides.
+A `PUT _mapping` with `_source` is acknowledged only once that list is empty, also if it is repeated. `GET _rebuild` and the `rebuild` command already waited for every region.
+
+**Rejected.** Delaying the first cutover for a region that is cut off. A rebuild that also unmaps the field would leave it searchable everywhere for the whole outage.
+A message that overtakes the log still leaves the time between the reconnection and that message.
+
+**Cost.** Such a request answers `"acknowledged": false` after its `timeout` while a region is cut off. A new leader has no report of that region, so it does so even if the region had applied the filter of the latest rebuild.
+
+**Tests.** `RebuildTest.reportsThatARegionWhichIsCutOffStillReturnsAHiddenField` and `GatewayRoleTest.acknowledgesASourceFilterOnlyOnceEveryRegionAppliesIt`.

@@ -30,8 +30,10 @@ import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.protocol.home.CatalogChangeRequest;
 import dev.tidemark.protocol.home.CatalogResponse;
+import dev.tidemark.protocol.home.GetRebuildRequest;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.LeaderTimestamp;
+import dev.tidemark.protocol.home.RebuildStatus;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
@@ -380,6 +382,39 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         Response response = connection.readResponse();
         assertThat(response.status()).isEqualTo(400);
         assertThat(response.getText()).contains("document [7] does not fit");
+    }
+
+    @Test
+    void acknowledgesASourceFilterOnlyOnceEveryRegionAppliesIt() throws Exception {
+        String mappings = "{\"_source\":{\"excludes\":[\"phone\"]}}";
+        Generation target =
+                new Generation(2, 2, new Layout(1, 1, false, mappings, mappings), Generation.Source.HOME, Map.of());
+        catalog = CATALOG.replaceIndex(
+                CATALOG.getIndex("items").withGenerations(List.of(target), Map.of("eu", 2), null), 2);
+        for (List<String> exposingRegions : List.of(List.of("ap"), List.<String>of())) {
+            connection.sendRequest("PUT /items/_mapping?timeout=300ms", mappings);
+            Thread responder =
+                    Thread.startVirtualThread(() -> answerHomeCalls(request -> request instanceof GetRebuildRequest
+                            ? new RebuildStatus(2, RebuildStatus.State.BUILDING, null, Map.of(), exposingRegions)
+                            : new CatalogResponse(catalog, 2)));
+            JsonNode response = connection.readResponse().parseJson();
+            responder.interrupt();
+            responder.join();
+
+            assertThat(response.required("acknowledged").asBoolean()).isEqualTo(exposingRegions.isEmpty());
+        }
+    }
+
+    /** Returns once the thread is interrupted. */
+    private void answerHomeCalls(Function<Request<?>, Object> responseFactory) {
+        try {
+            while (true) {
+                HomeCall call = homeCalls.take();
+                call.response().complete(responseFactory.apply(call.request()));
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Test

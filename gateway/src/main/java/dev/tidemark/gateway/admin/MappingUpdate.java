@@ -18,10 +18,12 @@ import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.mapping.DefinitionUpdate;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.MappingChanges;
+import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.GetRebuildRequest;
 import dev.tidemark.protocol.home.UpdateDefinitionRequest;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +34,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code PUT /{index}/_mapping}, which adds fields in place, or else by a rebuild. It is acknowledged once this region serves them. */
+/** {@code PUT /{index}/_mapping}, which adds fields in place, or else by a rebuild. It is acknowledged once this region serves them, and every region applies its {@code _source} filter. */
 record MappingUpdate(
         HomeCalls home, RegionWaiter waiter, IndexRoutes indexRoutes, Settings settings, Executor workers) {
     CompletableFuture<RestResponse> addMappings(RestRequest request) {
@@ -40,6 +42,7 @@ record MappingUpdate(
                 home.changeSender().recordArrival(request.getArrival().readDelay());
         ObjectNode additions = request.parseBodyObject();
         Duration timeout = home.getTimeout(request);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         return home.callIdempotent(request, new GetCatalogRequest())
                 .thenComposeAsync(
                         current -> {
@@ -65,8 +68,22 @@ record MappingUpdate(
                                             workers);
                         },
                         workers)
+                .thenCompose(served -> served && additions.has(StoredDocuments.SOURCE_FIELD)
+                        ? awaitSourceFilter(request, Duration.ofNanos(deadlineNanos - System.nanoTime()))
+                        : CompletableFuture.completedFuture(served))
                 .thenApply(served ->
                         RestResponse.ofJson(200, Json.MAPPER.createObjectNode().put("acknowledged", served)));
+    }
+
+    /** Returns whether every region hides the fields within {@code timeout}. One that is cut off would return them after it reconnects. */
+    private CompletableFuture<Boolean> awaitSourceFilter(RestRequest request, Duration timeout) {
+        Supplier<CompletableFuture<Boolean>> probe = () -> home.callIdempotent(
+                        request, new GetRebuildRequest(request.getIndexName()))
+                .handle((status, failure) -> failure == null
+                        ? status.exposingRegions().isEmpty()
+                        // An index without a rebuild has the filter of its creation.
+                        : Futures.unwrapFailure(failure) instanceof ApiException error && error.getStatus() == 404);
+        return request.cancelOnDisconnect(waiter.pollUntil(probe, Boolean::booleanValue, timeout));
     }
 
     private boolean appliesInPlace(Catalog catalog, String indexName, ObjectNode additions) {

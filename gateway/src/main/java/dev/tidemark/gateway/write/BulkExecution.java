@@ -1,11 +1,11 @@
 package dev.tidemark.gateway.write;
 
-import dev.tidemark.protocol.access.Access;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.protocol.access.Access;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;

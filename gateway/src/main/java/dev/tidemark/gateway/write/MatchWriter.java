@@ -1,12 +1,12 @@
 package dev.tidemark.gateway.write;
 
-import dev.tidemark.protocol.access.Access;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.protocol.access.Access;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.WriteOperation;
@@ -86,7 +86,12 @@ final class MatchWriter {
      * another index has. Operations that are refused for lack of capacity are sent again, until {@code timeout} passes without progress.
      */
     CompletableFuture<List<WriteResult>> sendPage(IndexCondition condition, List<WriteOperation> operations) {
-        return sendWithRetries(condition, operations.stream().map(operation -> operation.restrictToRole(role)).toList(), System.nanoTime());
+        return sendWithRetries(
+                condition,
+                operations.stream()
+                        .map(operation -> operation.restrictToRole(role))
+                        .toList(),
+                System.nanoTime());
     }
 
     private CompletableFuture<List<WriteResult>> sendWithRetries(

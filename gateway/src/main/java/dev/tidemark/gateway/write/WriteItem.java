@@ -32,5 +32,4 @@ record WriteItem(
                 : Arrays.copyOfRange(requestBody, bodyStart, bodyEnd);
         return new WriteOperation(type, indexName, Objects.requireNonNull(id), body, condition);
     }
-
 }

@@ -120,7 +120,8 @@ public final class WriteRoutes {
             throw error.toException();
         }
         WriteOperation operation = item.toOperation(request.getBody()).restrictToRole(request.authorizeRequest());
-        return ConnectionCheck.sendUnlessAbandoned(request, workers, () -> forwarder.sendOperation(operation, writeOptions))
+        return ConnectionCheck.sendUnlessAbandoned(
+                        request, workers, () -> forwarder.sendOperation(operation, writeOptions))
                 .thenCompose(result -> finishWrites(request, writeOptions, List.of(item), List.of(result)))
                 .thenApply(results -> addMinWatermarkHeader(
                         results,

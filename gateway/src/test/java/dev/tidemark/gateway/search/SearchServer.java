@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.search;
 
-import dev.tidemark.protocol.home.WriteOperation;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.ApiError;
@@ -25,6 +23,7 @@ import dev.tidemark.protocol.access.ApiKeys;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.LeaderTimestamp;
+import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
 import dev.tidemark.protocol.home.WriteResult;
@@ -53,6 +52,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;

@@ -187,11 +187,12 @@ final class RebuildMonitor {
                         case ABORTED -> new RegionProgress(State.ABORTED, 0, 0, null);
                     });
         }
+        List<String> exposingRegions = new SourceFilterBarrier(regions).listExposingRegions(catalog, index);
         for (String region : progress.keySet()) {
             if (rebuild.state() == Rebuild.State.STARTED && progress.get(region).state() == State.FAILED) {
                 String error = Objects.requireNonNull(builds.get(BuildId.ofTarget(index, region))).spaceError
                         + ". Region [" + region + "] continues once more space is free";
-                return new RebuildStatus(rebuild.generation(), State.FAILED, error, progress);
+                return new RebuildStatus(rebuild.generation(), State.FAILED, error, progress, exposingRegions);
             }
         }
         State state = progress.values().stream()
@@ -202,7 +203,7 @@ final class RebuildMonitor {
         if (error != null && error.startsWith("document [") && SourceErrorRedaction.isRequired(index)) {
             error = SourceErrorRedaction.redactReason(error);
         }
-        return new RebuildStatus(rebuild.generation(), state, error, progress);
+        return new RebuildStatus(rebuild.generation(), state, error, progress, exposingRegions);
     }
 
     private RegionProgress describeProgress(IndexMetadata index, String region) {

@@ -1,7 +1,9 @@
 package dev.tidemark.home.leader;
 
+import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.home.catalog.CatalogEditor;
@@ -38,10 +40,39 @@ record SourceFilterBarrier(RegionMonitor regions) {
                 : Optional.empty();
     }
 
+    /** Returns the regions that may return a field which the target generation hides. A region that is cut off stays one until it has caught up. */
+    List<String> listExposingRegions(Catalog catalog, IndexMetadata index) {
+        return catalog.topology().listRegions().stream()
+                .filter(region -> mayExposeFields(index, region))
+                .toList();
+    }
+
+    private boolean mayExposeFields(IndexMetadata index, String region) {
+        Rebuild rebuild = CatalogEditor.getRebuild(index);
+        boolean isAnnounced = rebuild.sourceFilterSeqNo() > 0;
+        RegionStatus status = regions.findNewestStatus(region).orElse(null);
+        Integer servedNumber = status == null ? null : status.generations().get(index.name());
+        if (status == null || servedNumber == null) {
+            return isAnnounced || exposesFields(index, region);
+        }
+        if (isAnnounced && rebuild.allowsCutover(region) && status.point().seqNo() >= rebuild.sourceFilterSeqNo()) {
+            return false;
+        }
+        // The catalog drops a generation with the record of its last cutover, which the region passes later.
+        return index.generations().stream()
+                .filter(generation -> generation.publicNumber() == servedNumber)
+                .findFirst()
+                .map(served -> exposesFields(index, served))
+                .orElseGet(() -> Schema.of(index.getTargetGeneration().layout()).hidesFields());
+    }
+
     private static boolean exposesFields(IndexMetadata index, String region) {
+        return exposesFields(index, index.getActiveGeneration(region));
+    }
+
+    private static boolean exposesFields(IndexMetadata index, Generation served) {
         return !MappingChanges.listExposedPatterns(
-                        Schema.of(index.getTargetGeneration().layout()),
-                        Schema.of(index.getActiveGeneration(region).layout()))
+                        Schema.of(index.getTargetGeneration().layout()), Schema.of(served.layout()))
                 .isEmpty();
     }
 

@@ -1,14 +1,14 @@
 package dev.tidemark.home.write;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.BiPredicate;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.home.write.JsonMembers.Member;
 import dev.tidemark.home.write.UpdateScript.Operator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Keeps the result of an update from comparing a value of the request with a stored one that the mapping's {@code _source} omits. */
@@ -83,7 +83,8 @@ final class HiddenValueGuard {
             return;
         }
         for (UpdateScript.Statement statement : script.statements()) {
-            List<String> parentKeys = statement.keys().subList(0, statement.keys().size() - 1);
+            List<String> parentKeys =
+                    statement.keys().subList(0, statement.keys().size() - 1);
             boolean readsValue = statement.operator() != Operator.ASSIGN
                     || (!parentKeys.isEmpty() && index.hidesPath(String.join(".", parentKeys)));
             if (readsValue && index.concealsPath(statement.getFieldName())) {

@@ -224,7 +224,9 @@ public final class ParsedWrite {
         if (!merged.changed() && detectsNoop(body)) {
             return createNoop(current);
         }
-        AttributeState attributes = HiddenValueGuard.suppliesConcealedValue(body.edit(), index) ? null : findAttributeUpdate(current, merged.source());
+        AttributeState attributes = HiddenValueGuard.suppliesConcealedValue(body.edit(), index)
+                ? null
+                : findAttributeUpdate(current, merged.source());
         IndexingCost cost = attributes == null || index.needsValidation(current, attributes.patch())
                 ? index.validateMerged(key.id(), merged, body.edit(), current, checks)
                 : IndexingCost.ZERO;
@@ -296,7 +298,9 @@ public final class ParsedWrite {
     /** A write with {@code if_max_seq_no} must not conflict with an earlier transmission of itself. */
     private boolean isAlreadyApplied(DocumentState current) {
         return VersionRules.hasVersionsOfWrite(current, isDelete(), condition)
-                && (isDelete() ? current.kind() == Kind.DELETED : mayCompareSource() && Arrays.equals(current.source(), operation.body()));
+                && (isDelete()
+                        ? current.kind() == Kind.DELETED
+                        : mayCompareSource() && Arrays.equals(current.source(), operation.body()));
     }
 
     private boolean mayCompareSource() {

@@ -634,6 +634,20 @@ class RebuildTest {
     }
 
     @Test
+    void reportsThatARegionWhichIsCutOffStillReturnsAHiddenField() {
+        reportRegion("eu", (shard, _) -> createCurrentReplica(shard));
+        beginRebuild("{'mappings':{'_source':{'excludes':['cost']}}}");
+        home.simulation.runFor(Duration.ofMinutes(1));
+
+        List.of("us", "us", "us").forEach(this::reportReady);
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 2, "eu", 1));
+        assertThat(getStatus().exposingRegions()).containsExactly("eu");
+
+        reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 0, null));
+        assertThat(getStatus().exposingRegions()).isEmpty();
+    }
+
+    @Test
     void requiresAConfirmationForARebuildThatIndexesAHiddenField() {
         beginRebuild("{'confirm_field_changes':['price'],'mappings':{'_source':{'excludes':['email']}}}");
         List.of("us", "eu", "us", "eu").forEach(this::reportReady);

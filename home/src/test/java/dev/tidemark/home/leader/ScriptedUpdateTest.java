@@ -1,13 +1,5 @@
 package dev.tidemark.home.leader;
 
-import dev.tidemark.core.config.CoreSettings;
-import dev.tidemark.core.config.Settings;
-import java.util.function.Function;
-import dev.tidemark.protocol.home.WriteCondition.VersionType;
-import dev.tidemark.protocol.home.WriteCondition;
-import dev.tidemark.core.record.LogRecord;
-import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.protocol.access.Access;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
@@ -17,6 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.protocol.access.Access;
+import dev.tidemark.protocol.home.WriteCondition;
+import dev.tidemark.protocol.home.WriteCondition.VersionType;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteResult.Outcome;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,15 +166,18 @@ class ScriptedUpdateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "ctx._source.secret += 9223372036854775807; ctx._source.secret -= 9223372036854775807",
-        "ctx._source.secret.anna++",
-        "ctx._source.secret.anna = 1"})
+    @ValueSource(
+            strings = {
+                "ctx._source.secret += 9223372036854775807; ctx._source.secret -= 9223372036854775807",
+                "ctx._source.secret.anna++",
+                "ctx._source.secret.anna = 1"
+            })
     void hasOneStatusWhateverTheHiddenValue(String script) {
         for (String source : List.of("{'secret':0}", "{'secret':1}", "{'secret':{'anna':0}}", "{}")) {
             home.write(createIndexWrite("a", source));
 
-            assertThat(writeAs(Access.WRITE, createScriptedUpdate(script)).getHttpStatus()).isEqualTo(403);
+            assertThat(writeAs(Access.WRITE, createScriptedUpdate(script)).getHttpStatus())
+                    .isEqualTo(403);
         }
     }
 
@@ -221,7 +224,11 @@ class ScriptedUpdateTest {
     void confirmsNoGuessOfAHiddenValueByARepeatedWrite(Access role, String guess, int expectedStatus) {
         WriteCondition condition = new WriteCondition(VersionType.EXTERNAL_GTE, 5L, null, null, 0L, false);
         Function<String, WriteOperation> writeFactory = value -> new WriteOperation(
-                WriteOperation.Type.INDEX, INDEX_NAME, "a", ("{\"secret\":\"" + value + "\"}").getBytes(UTF_8), condition);
+                WriteOperation.Type.INDEX,
+                INDEX_NAME,
+                "a",
+                ("{\"secret\":\"" + value + "\"}").getBytes(UTF_8),
+                condition);
         home.write(writeFactory.apply("anna"));
 
         assertThat(writeAs(role, writeFactory.apply(guess)).getHttpStatus()).isEqualTo(expectedStatus);
@@ -234,8 +241,8 @@ class ScriptedUpdateTest {
         Set<Integer> statuses = new HashSet<>();
         for (int length : List.of(1, 100)) {
             home.write(createIndexWrite("a", "{'secret':'" + "x".repeat(length) + "'}"));
-            WriteResult result = writeAs(
-                    Access.WRITE, createUpdate("a", "{'doc':{'padding':'" + "x".repeat(maxBytes - 50) + "'}}"));
+            WriteResult result =
+                    writeAs(Access.WRITE, createUpdate("a", "{'doc':{'padding':'" + "x".repeat(maxBytes - 50) + "'}}"));
             statuses.add(result.getHttpStatus());
         }
 
@@ -313,6 +320,9 @@ class ScriptedUpdateTest {
     }
 
     private LogRecord getLastDocumentRecord() {
-        return home.listCommittedRecords().stream().filter(DocumentRecord.class::isInstance).toList().getLast();
+        return home.listCommittedRecords().stream()
+                .filter(DocumentRecord.class::isInstance)
+                .toList()
+                .getLast();
     }
 }

@@ -23,7 +23,7 @@ public record WriteCondition(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowRecreate,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExternalVersion exportedExternalVersion,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable QueryMatch queryMatch,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean concealsHiddenValues) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean concealsHiddenValues) {
     public static final WriteCondition NONE = new WriteCondition(VersionType.INTERNAL, null, null, null);
 
     public WriteCondition(
@@ -49,7 +49,16 @@ public record WriteCondition(
             @Nullable Long ifMaxSeqNo,
             boolean allowRecreate,
             @Nullable ExternalVersion exportedExternalVersion) {
-        this(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo, allowRecreate, exportedExternalVersion, null, false);
+        this(
+                versionType,
+                version,
+                ifSeqNo,
+                ifPrimaryTerm,
+                ifMaxSeqNo,
+                allowRecreate,
+                exportedExternalVersion,
+                null,
+                false);
     }
 
     /** Returns the condition of a write to a document that a query has matched at {@code seqNo}. */
@@ -58,7 +67,16 @@ public record WriteCondition(
     }
 
     WriteCondition concealHiddenValues() {
-        return new WriteCondition(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo, allowRecreate, exportedExternalVersion, queryMatch, true);
+        return new WriteCondition(
+                versionType,
+                version,
+                ifSeqNo,
+                ifPrimaryTerm,
+                ifMaxSeqNo,
+                allowRecreate,
+                exportedExternalVersion,
+                queryMatch,
+                true);
     }
 
     /** Returns whether the write restores one that home has lost, as a row of an export does. */

@@ -1,8 +1,8 @@
 package dev.tidemark.protocol.home;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tidemark.protocol.access.Access;
 import java.util.Objects;
-import com.fasterxml.jackson.annotation.JsonFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
