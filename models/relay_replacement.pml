@@ -13,13 +13,15 @@
  * Relay FAULTY may also restart once with any older register and voting set, at any time. Its merge is a floor
  * only if relay 3 is at its own, or is no member.
  *
+ * After a merge of the new set that is no floor, any relay may also store version 1 on relay 0 and merge it. The four registers are a floor.
+ *
  * With POWER_LOSS, relay 3 may also lose its floor once, and keep its disk. That has a mark once the relay has answered a gateway,
- * and a merge that sees the mark is a floor. Relay 3 must then get one without home.
+ * and a merge that sees the mark is a floor. Relay 3 must then get one without home, and with CUT_OFF also if it has no mark.
  *
  * Checked: a read returns no less than any read that finished before it began. With DEAD, also that relay 3 gets a
  * floor while that relay is down and home is unreachable.
  *
- * Parameters: TICKS ticks; RESTARTS, 0 or 1; FAULTY, 0, 1 or 3; DEAD, 0 or 2; POWER_LOSS; GATEWAYS, 1 or 2.
+ * Parameters: TICKS ticks; RESTARTS, 0 or 1; FAULTY, 0, 1 or 3; DEAD, 0 or 2; POWER_LOSS; CUT_OFF; GATEWAYS, 1 or 2.
  * Incarnation numbers are left to read_point.pml, so no round of a read spans the restart here.
  *
  * Each flag removes one rule:
@@ -33,6 +35,7 @@
  *   ONE_ROUND           the new relay merges each peer once
  *   INCOMPLETE_MERGE    a merge is a floor although two of its registers have none
  *   NO_MARK             a merge ignores the mark
+ *   NO_LEAVING_MERGE    no relay merges the old relay as a fourth register
  *   NO_MARK_RESET       the new relay keeps the mark of an earlier membership
  *   STALE_MERGE         a restarted relay completes its merge with the old set, although a peer knows the new one
  *   FLOOR_WITHOUT_LOG   a restarted relay answers at home's floor before its log has the catalog at that position
@@ -181,11 +184,24 @@ inline merge_into_new(peer) {
 #else
 #define MAY_HAND_OVER (merged_first || merged_second)
 #endif
+#ifdef NO_LEAVING_MERGE
+#define MAY_MERGE_LEAVING false
+#else
+#define MAY_MERGE_LEAVING (DEAD != OLD)
+#endif
 #ifdef JOIN_BY_HOME
 #define MAY_ASK_HOME true
+#elif defined(CUT_OFF)
+#define MAY_ASK_HOME ((handed_over || merged_twice) && !new_restarted)
 #else
 #define MAY_ASK_HOME ((handed_over || merged_twice) && DEAD == 255 && !(new_restarted && new_voted))
 #endif
+
+inline merge_leaving(r) {
+  relay[OLD].version = 1;
+  relay[r].tick = MAX(relay[r].tick, relay[OLD].tick);
+  relay[r].floor = MIN(relay[r].floor, relay[r].tick)
+}
 
 proctype Join() {
   bool merged_first, merged_second, handed_over, merged_both, merged_twice, first_complete;
@@ -205,6 +221,7 @@ proctype Join() {
        first_complete && !merged_both ->
        relay[NEW].floor = MIN(relay[NEW].floor, relay[NEW].tick); merged_both = true
      }
+  :: d_step { merged_twice && !merged_both && MAY_MERGE_LEAVING -> merge_leaving(NEW); merged_both = true }
   :: d_step {
        !handed_over && DEAD != OLD && MAY_HAND_OVER ->
        relay[OLD].version = 1; relay[NEW].tick = MAX(relay[NEW].tick, relay[OLD].tick); handed_over = true;
@@ -273,6 +290,9 @@ proctype Restart() {
   :: d_step {
        merged_first && merged_second && first_complete && MERGE_IS_CURRENT ->
        relay[FAULTY].floor = MIN(relay[FAULTY].floor, relay[FAULTY].tick)
+     } break
+  :: d_step {
+       merged_first && merged_second && merge_version && MERGE_IS_CURRENT && MAY_MERGE_LEAVING -> merge_leaving(FAULTY)
      } break
   :: d_step {
        relay[FAULTY].floor == UNKNOWN ->

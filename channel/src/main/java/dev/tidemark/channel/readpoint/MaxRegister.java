@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A relay that replaces another stores the new voting set on two relays of the old set, so that no old majority can
  * publish a point any more. These are both peers, whose replies then disqualify the leaving relay's; or one peer and
- * then the leaving relay, which hands its register over. Any one relay may therefore fail during a replacement. {@code
+ * then the leaving relay, which hands its register over. Any one relay may therefore fail during a replacement. After a
+ * power loss that precedes the first vote of the new relay, each relay merges the leaving one as a fourth register. {@code
  * models/relay_replacement.pml} checks this. Confined to the loop.
  */
 final class MaxRegister {
@@ -357,9 +359,14 @@ final class MaxRegister {
      * register that is handed over lacks the votes of an earlier process of this relay, so only the first one may use it.
      */
     private void requestHandover(VotingSet votingSet) {
+        callLeavingRelay(votingSet, () -> !recovery.isMerged(), recovery::acceptHandover);
+    }
+
+    /** Repeats the request until the relay answers, {@code isNeeded} returns false, or another set replaces {@code votingSet}. */
+    private void callLeavingRelay(VotingSet votingSet, BooleanSupplier isNeeded, Consumer<Handover> replyHandler) {
         String leavingRelay = votingSet.leavingRelay();
         if (leavingRelay == null
-                || recovery.isMerged()
+                || !isNeeded.getAsBoolean()
                 || votingSet.version() != getVotingSet().version()) {
             return;
         }
@@ -372,9 +379,12 @@ final class MaxRegister {
                 .whenCompleteAsync(
                         (handover, failure) -> {
                             if (failure != null) {
-                                context.loop().schedule(MERGE_RETRY_DELAY, () -> requestHandover(votingSet));
+                                context.loop()
+                                        .schedule(
+                                                MERGE_RETRY_DELAY,
+                                                () -> callLeavingRelay(votingSet, isNeeded, replyHandler));
                             } else if (votingSet.version() == getVotingSet().version()) {
-                                recovery.acceptHandover(handover);
+                                replyHandler.accept(handover);
                             }
                         },
                         context.loop());
@@ -399,6 +409,8 @@ final class MaxRegister {
             return;
         }
         minimumIncarnation = request.incarnation();
-        recovery.finishMerge(request.incarnation(), values);
+        if (recovery.finishMerge(request.incarnation(), values)) {
+            callLeavingRelay(request.votingSet(), () -> true, reply -> recovery.mergeLeavingRegister(reply.value()));
+        }
     }
 }

@@ -137,8 +137,8 @@ final class RegisterRecovery {
         peerIncarnations = value.incarnations();
     }
 
-    /** {@code values} are all three registers. */
-    void finishMerge(long incarnation, List<RegisterValue> values) {
+    /** {@code values} are all three registers. Returns whether they give a bound only together with that of the leaving relay. */
+    boolean finishMerge(long incarnation, List<RegisterValue> values) {
         machine.transitionTo(new Merged(getRegisterSeqNo(), context.loop().getNanoTime()));
         overrideAvailable = false;
         ackMarker.recordMerge(incarnation);
@@ -152,6 +152,16 @@ final class RegisterRecovery {
                         .filter(value -> value.empty() || (isReplacing && !value.complete()))
                         .count()
                 < 2) {
+            lowerMinReadSeqNo(getRegisterSeqNo());
+            return false;
+        }
+        return values.stream().filter(RegisterValue::empty).count() < 2;
+    }
+
+    /** Takes the register that the leaving relay has read after the merge, and after it has stopped voting. */
+    void mergeLeavingRegister(RegisterValue value) {
+        store.raiseState(value.toEpochTick(), value.incarnations());
+        if (!value.empty()) {
             lowerMinReadSeqNo(getRegisterSeqNo());
         }
     }

@@ -207,6 +207,36 @@ class HomeLowerBoundTest {
                 .isCompletedWithValueMatching(point -> point.seqNo() >= pointBefore.seqNo());
     }
 
+    /** Only relay-1 and relay-2 hold the last point. */
+    @ParameterizedTest
+    @CsvSource({"false, false, SUCCESS", "true, false, SUCCESS", "true, true, FAILED"})
+    void mergesTheLeavingRelayAfterAPowerLossBeforeTheJoiningRelayHasVoted(
+            boolean hasOldDisk, boolean isLeavingRelayEmpty, Future.State expectedState) {
+        Map<String, SimulatedDisk> disks = startRelaysWithSpare();
+        SimulatedDisk oldDisk = copyDisk(disks, "relay-2");
+        List.of("relay-3", "relay-4")
+                .forEach(relay -> region.network.getProcess(relay).kill());
+        region.simulation.runFor(Duration.ofSeconds(2));
+        Tick pointBefore = exchangePoint("gateway-1").resultNow();
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> region.network.getProcess(node).kill());
+        region.replaceRelay("relay-1", "relay-4");
+        region.simulation.runFor(Duration.ofSeconds(1));
+
+        region.connected = false;
+        disks.keySet().forEach(relay -> region.network.getProcess(relay).kill());
+        region.startRelay("relay-1", isLeavingRelayEmpty ? new SimulatedDisk() : copyDisk(disks, "relay-1"));
+        region.startRelay("relay-2", hasOldDisk ? oldDisk : copyDisk(disks, "relay-2"));
+        List.of("relay-3", "relay-4").forEach(relay -> region.startRelay(relay, copyDisk(disks, relay)));
+        region.simulation.runFor(Duration.ofSeconds(20));
+
+        CompletableFuture<Tick> point = exchangePoint("gateway-2");
+        assertThat(point.state()).isEqualTo(expectedState);
+        if (expectedState == Future.State.SUCCESS) {
+            assertThat(point.resultNow().seqNo()).isGreaterThanOrEqualTo(pointBefore.seqNo());
+        }
+    }
+
     @Test
     void ignoresTheVotesOfAJoiningRelayFromItsEarlierMembership() {
         Map<String, SimulatedDisk> disks = startRelaysWithSpare();

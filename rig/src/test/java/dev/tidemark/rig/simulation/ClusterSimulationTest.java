@@ -11,23 +11,10 @@ class ClusterSimulationTest {
     private static final int SEED_COUNT = 1_000;
     private static final int LOG_REGIONS_SEED_COUNT = 150;
     private static final int ZONES_SEED_COUNT = 100;
-    private static final int POWER_LOSS_DURING_REPLACEMENT_SEED = 139;
 
     @Test
     void keepsInvariantsAndConvergesForFixedSeeds() {
-        checkSeeds(1, POWER_LOSS_DURING_REPLACEMENT_SEED - 1);
-        checkSeeds(POWER_LOSS_DURING_REPLACEMENT_SEED + 1, SEED_COUNT - POWER_LOSS_DURING_REPLACEMENT_SEED);
-    }
-
-    /**
-     * An expected failure: a cut-off region loses power before its joining relay has voted. Once this seed passes, return it to
-     * the range above.
-     */
-    @Test
-    void servesNothingAfterAPowerLossDuringARelayReplacement() {
-        assertThat(SeedRun.runSeed(POWER_LOSS_DURING_REPLACEMENT_SEED, false).failure())
-                .hasMessageStartingWith("I5: region eu does not serve index 5 after a power loss")
-                .hasMessageContaining("joiningRelay=eu-spare-1");
+        checkSeeds(1, SEED_COUNT);
     }
 
     @Test
