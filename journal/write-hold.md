@@ -2,7 +2,7 @@
 
 **Problem.** A write that reaches a restored home before the export does wins over the lost writes of its document ([287](bugs/287-write-before-load-revives-deleted-document.md)).
 
-**Design.** The hold is a component of the catalog, which `restore` writes. So it is in force before the first leader, and elections, restarts, checkpoints and backups carry it without further code. It never begins within a term, so the sequencer checks a request once, on arrival, and a refusal waits in no queue. Each export names all indexes of its region; the load that leaves none of them pending ends the hold. A restore with the hold has another Raft group id than one without, because their states differ.
+**Design.** The hold is a component of the catalog, which `restore` writes. So it is in force before the first leader, and elections, restarts, checkpoints and backups carry it without further code. The sequencer checks a request once, on arrival, and a refusal waits in no queue. Each export names all indexes of its region; the load that leaves none of them pending ends the hold. A restore with the hold has another Raft group id than one without, because their states differ.
 
 That check alone missed a `_delete_by_query` without matches, which sends no write: it answered 200, although the load could still bring matching documents. The gateway now refuses it by the catalog that it fetches from home anyway.
 

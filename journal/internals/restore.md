@@ -26,8 +26,8 @@ Upgrade all log nodes before a restore: a leader of release 0.3.0 drops the hold
 hold, and neither can a file that its `export` wrote. Run `resume-writes` through an upgraded gateway after the last load. Release 0.4.0 sends no coverage, so its `load` and its gateways end no hold for which a region has lost writes.
 
 Home also begins a hold when a region reports writes that home has lost with [a lost majority](../../docs/recovery.md#overrides), or with emptied or rolled-back disks. After a
-reboot of most log nodes, the first writes therefore wait up to 5 s for the regions' reports. Home does not wait longer for a region that is cut off, and begins no hold once it has accepted a write. If only
-such a region has the lost writes, stop the writers until its exports are loaded.
+reboot of most log nodes, the first writes therefore wait up to 5 s for the regions' reports. Home does not wait longer for a region that is cut off, and begins the hold when that region reports, however late.
+Each loss has one hold. `load` names the documents that were written before it.
 
 ## While a region has another history
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Begins a {@link WriteHold} if a region holds writes that home has lost without a restore: with emptied or rolled-back disks, or in a
  * forced recovery. After a possible rollback, the first writes wait until each reachable region has compared its history with home's.
- * Once the term has accepted a write, no report stops the writers. Confined to the term's event loop.
+ * Once the term has accepted a write, a report begins a hold only if the latest possible rollback has had none. {@code
+ * models/late_hold.pml} checks the rules. Confined to the term's event loop.
  */
 final class LostWriteDetector {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -48,7 +49,9 @@ final class LostWriteDetector {
     /** Must follow each report. */
     void maybeBeginHold() {
         Catalog catalog = proposer.getCatalog();
-        if (!detecting || proposer.isStopped() || !catalog.supports(ClusterVersion.V0_4)) {
+        if (!(detecting || hasRollbackWithoutHold())
+                || proposer.isStopped()
+                || !catalog.supports(ClusterVersion.V0_4)) {
             return;
         }
         long lostSeqNo = regions.findLostSeqNo();
@@ -100,10 +103,15 @@ final class LostWriteDetector {
         }
     }
 
+    private boolean hasRollbackWithoutHold() {
+        Catalog catalog = proposer.getCatalog();
+        return catalog.history().findPossibleRestoreSeqNo(proposer.getNextSeqNo() - 1) > catalog.knownLossSeqNo();
+    }
+
     private boolean awaitsComparison() {
         Catalog catalog = proposer.getCatalog();
         if (catalog.writeHold() != null
-                || catalog.history().findPossibleRestoreSeqNo(proposer.getNextSeqNo() - 1) <= catalog.knownLossSeqNo()
+                || !hasRollbackWithoutHold()
                 || term.loop().getNanoTime() - startNanos > term.loop().scaleTimeout(COMPARISON_TIMEOUT.toNanos())) {
             return false;
         }

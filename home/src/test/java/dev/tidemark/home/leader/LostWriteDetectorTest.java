@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostWriteDetectorTest {
     private static final long CLOCK_SEQ_NO = 1_000_000;
@@ -73,10 +75,26 @@ class LostWriteDetectorTest {
         assertSaved(response);
     }
 
-    @Test
-    void continuesWithoutAnUnreachableRegion() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesWithoutAnUnreachableRegionUntilItReportsLostWrites(boolean changesLeader) {
+        assertSaved(sendWrite());
+        if (changesLeader) {
+            home.mayHaveLostHistory = false;
+            home.changeLeader();
+        }
         assertSaved(sendWrite());
         sendReport("eu", 500, true);
+
+        assertRefused(sendWrite());
+    }
+
+    @Test
+    void beginsNoHoldInARunningHomeWhoseLastRollbackHadOne() {
+        sendReport("eu", 500, true);
+        home.call(new ReleaseWriteHoldRequest());
+        assertSaved(sendWrite());
+        sendReport("us", 2 * CLOCK_SEQ_NO, true);
 
         assertSaved(sendWrite());
     }

@@ -93,6 +93,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     long committedCost;
 
     long unusedSeqNo;
+    boolean mayHaveLostHistory = true;
     int sourceReadCount;
 
     /** While true, every lookup fails. */
@@ -215,7 +216,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         context.metrics(),
                         task -> runLater(1, () -> simulation.schedule(deferredCheckDelay.toNanos(), task)),
                         () -> unusedSeqNo,
-                        true,
+                        mayHaveLostHistory,
                         getMemberVersions()),
                 applied);
     }
