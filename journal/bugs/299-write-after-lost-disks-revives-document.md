@@ -29,3 +29,24 @@ If the index later got `allow_recreate`, a delayed write below that version coul
 
 `85ceac89` closes that case, as a third independent model confirmed by reading. The first attempt keeps the version and has no bound on `seq_no`, so only a version conflict causes the unversioned retry.
 The stored external version is then at least the exported one, and the retry keeps it. Either way, the tombstone has the higher one. `BackupIT` covers the retry; no test covers a higher exported version over a later write.
+
+## The hold after a late report
+
+An independent model tester showed on real processes that home kept saving writes after the region had reported its mismatch, and that `load` then kept them in place of the lost updates.
+
+**Wrong guess.** That a late hold "restores no order". It does for every document that was not written during the cut, which is nearly all of them. And without it, nothing told the operator to export before a re-seed.
+
+**Fix.** A report of lost writes begins the hold at any time and under any leader, if the latest possible rollback in home's history has had none (`LostWriteDetector.hasRollbackWithoutHold`). `knownLossSeqNo` still gives each loss one
+hold, so an old relay disk cannot stop a home that has recovered, and a home that never rebooted is never stopped.
+
+**Rejected.** Requiring a read point in the lost history. A write that only one relay has received was confirmed too.
+
+**Cost.** Writes stop, and home's region answers 503, when a region returns with lost writes, possibly days after the rollback. If a single relay has them and its region follows home, only `resume-writes --skip-exports` ends the hold.
+Requests that were admitted before the report are still saved.
+
+**Tests.** `models/late_hold.pml`; `LostWriteDetectorTest.continuesWithoutAnUnreachableRegionUntilItReportsLostWrites`; `operator_rollback_without_hold_loses_update --after-report` on real processes.
+
+## What remains: the writes before the report
+
+Home has the same disks and messages after a rollback during a cut as after a power loss during a cut, and the brief requires writes in the second case. So it accepts them in the first. Such a write is resolved against a document
+that lacks the lost update. It no longer wins silently: `load` names the document, exits with 1, and keeps the hold. But it does not merge the two, because no backup has the document as it was at the rollback.

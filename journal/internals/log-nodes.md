@@ -70,7 +70,7 @@ node needs only a majority of its group, itself included:
 - A relay answers only if its disk has everything in its marker.
 
 A node has no marker after a reboot, on another machine, in a new container with its own `/dev/shm`, or without a tmpfs there. A log node
-then needs an answer from every member, or a leader that has a majority without it. A relay needs both peers, or one peer, home and 31 s. While a peer is being replaced, it can need home in either case. The node also
+then needs an answer from every member, or a leader that has a majority without it. A relay needs both peers, or one peer, home and 31 s. Unless two of the three registers are complete, it also [asks home first](../bugs/860-old-and-empty-relay-disks.md). While a peer is being replaced, it can need the leaving relay or home. The node also
 takes a new incarnation number, which its peers store. They thereby reject a marker that it has left on an earlier machine.
 
 A peer that is down misses that number. A relay's marker therefore also expires 30 s after its process has stopped running, so have a

@@ -2,49 +2,72 @@
 
 us-west-1 dies first. The other two relays publish a delete, and then return with an old and an empty disk, while the
 region is cut off. Expected: no read shows the deleted document. With --control, the old disk's `relay` directory is
-deleted, as docs/recovery.md says.
+deleted, as docs/recovery.md says. With --connected, the region is not cut off, and needs 30 s to catch up. With --both-old, the
+second disk is old too.
 """
 
+import os
 import shutil
+import sys
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from homelog_support import get_data_directory
 from library_support import delete_ack_marker
-from operator_support import create_index, kill_nodes, log_step, refresh_region, start_nodes, write_bulk
+from operator_support import (
+    create_index,
+    kill_nodes,
+    log_step,
+    refresh_region,
+    require_success,
+    start_nodes,
+    write_bulk,
+)
 
 NODES = ["us-west-1", "us-west-2", "us-west-3"]
+IS_CONNECTED = "--connected" in sys.argv
+OLD_NODES = NODES[1:] if "--both-old" in sys.argv else NODES[1:2]
 
 
 def reproduce() -> list[str]:
     with Cluster("--regions", 2, "--rtt", "30ms", "--replicas", 2) as cluster:
         home_url, url = cluster.get_url(), cluster.get_url("us-west")
         create_index(home_url, "listings", {"number_of_shards": 1})
+        if IS_CONNECTED:
+            require_success("PUT", f"{home_url}/photos", {"mappings": {"dynamic": False}})
         write_bulk(home_url, "listings", {"sold": {"price": 1}})
         refresh_region(url)
-        kill_nodes(cluster, NODES[:2])
-        old_disk = shutil.copytree(get_data_directory(cluster, NODES[1]), cluster.directory / "old")
-        start_nodes(cluster, [NODES[1]])
+        kill_nodes(cluster, NODES[:1] + OLD_NODES)
+        for node in OLD_NODES:
+            shutil.copytree(get_data_directory(cluster, node), cluster.directory / "old" / node)
+        start_nodes(cluster, OLD_NODES)
+        if IS_CONNECTED:
+            photos = {f"photo-{number}": {"image": os.urandom(100_000).hex()} for number in range(40)}
+            write_bulk(home_url, "photos", photos)
         write_bulk(home_url, "listings", {"sold": None})
         if not wait_until(lambda: send_request("GET", f"{url}/listings/_doc/sold").status == 404, 60):
             raise RuntimeError("us-west did not show the delete within 60 s")
 
         kill_nodes(cluster, NODES[1:])
-        cluster.run_local("cut", "us-west")
+        if IS_CONNECTED:
+            cluster.run_local("limit", "us-west", "--bandwidth", "1mbit")
+        else:
+            cluster.run_local("cut", "us-west")
         for node in NODES:
             delete_ack_marker(cluster, node)
         for node in NODES[1:]:
             shutil.rmtree(get_data_directory(cluster, node))
-        shutil.copytree(old_disk, get_data_directory(cluster, NODES[1]))
-        if IS_CONTROL:
-            shutil.rmtree(get_data_directory(cluster, NODES[1]) / "relay")
+        for node in OLD_NODES:
+            shutil.copytree(cluster.directory / "old" / node, get_data_directory(cluster, node))
+            if IS_CONTROL:
+                shutil.rmtree(get_data_directory(cluster, node) / "relay")
         start_nodes(cluster, NODES)
 
         def read_status() -> int:
             return send_request("GET", f"{url}/listings/_doc/sold", timeout=10).status
 
-        if wait_until(lambda: read_status() == 200, 15):
+        if wait_until(lambda: read_status() == 200, 30):
             return ["us-west shows the deleted document again"]
-        log_step(f"while cut off: {read_status()}")
+        log_step(f"before the heal: {read_status()}")
         cluster.run_local("heal")
         status = wait_until(lambda: {read_status()} & {200, 404}, 60)
         return [] if status == {404} else [f"expected 404 after the cut, got {status}"]

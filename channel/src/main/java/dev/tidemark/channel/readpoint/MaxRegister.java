@@ -111,6 +111,7 @@ final class MaxRegister {
         context.loop().schedulePeriodically(INCARNATION_POLL_INTERVAL, () -> {
             recordAckMarker();
             recovery.maybeTakeHomePosition();
+            recovery.maybeTakeUnprovenMerge();
             recovery.maybeLogExpiryWait();
             pollOwnIncarnation();
         });
@@ -214,6 +215,10 @@ final class MaxRegister {
                 () -> pointEpoch
                         .raiseTo(readValue().toEpochTick())
                         .hasPassedRestores(position.history(), position.seqNo()));
+    }
+
+    UnprovenMerge getUnprovenMerge() {
+        return recovery.getUnprovenMerge();
     }
 
     boolean areBothPeersDrained() {

@@ -250,6 +250,7 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private RegionPosition acceptReport(String node, ReplicaReport report) {
+        register.getUnprovenMerge().addServedPosition(node, report.served().seqNo());
         if (!servedHistories.acceptPosition(node, report.served())) {
             throw ApiException.unavailable(
                     "relay [" + context.node().name() + "] has another history than index node [" + node + "]");
@@ -376,6 +377,7 @@ public final class ReadPointService implements RelayObserver {
         historyMismatch = mismatch;
         homeReseedSeqNo = position.history().reseedSeqNo();
         homeReachable = !mismatch;
+        register.getUnprovenMerge().addHomeReply(position.reportedPointSeqNos().get(region), !mismatch);
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());
             // A log that ends before home's epoch can still continue in a history that home has lost, whose points
@@ -417,7 +419,8 @@ public final class ReadPointService implements RelayObserver {
                                 readiness.listDownNodes(replicas::isLive),
                                 replicas.collectDiskUsages(),
                                 context.membership().getStoredSeqNo(),
-                                listHeldPositions(status)),
+                                listHeldPositions(status),
+                                register.hasReachedMinReadSeqNo()),
                         false,
                         HOME_TIMEOUT);
             }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskUsages by index node
  * @param storedTopologySeqNo the position of the catalog whose topology the relay has synced; 0 from release 0.3.0
  * @param heldPositions the end of the relay's log, and the highest positions that it knows its region to have served; null from release 0.4.0
+ * @param pointRecovered whether the relay's register has reached its bound after the last start; false from release 0.4.0
  */
 public record RegionReport(
         RegionStatus status,
@@ -23,7 +24,8 @@ public record RegionReport(
         List<String> downNodes,
         Map<String, DiskUsage> diskUsages,
         long storedTopologySeqNo,
-        @Nullable List<History.Position> heldPositions)
+        @Nullable List<History.Position> heldPositions,
+        boolean pointRecovered)
         implements Request<Acknowledgement> {
     public RegionReport {
         // Reports of release 0.3.0 lack these components.
@@ -32,7 +34,7 @@ public record RegionReport(
     }
 
     public RegionReport(RegionStatus status, long searchDelayMicros) {
-        this(status, searchDelayMicros, List.of(), Map.of(), 0, null);
+        this(status, searchDelayMicros, List.of(), Map.of(), 0, null, false);
     }
 
     public RegionReport(RegionStatus status) {

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The restart rule of a {@link MaxRegister} (I9). Any disk may be an old copy, so after every start the register answers only
  * at or above {@code minReadSeqNo}, which covers all points published before. That bound comes from merging both other
- * registers, from a handover, from the operator's override, or from home's commit position. A relay whose {@link RegisterAckMarker} proves its
+ * registers (see {@link UnprovenMerge}), from a handover, from the operator's override, or from home's commit position. A relay whose {@link RegisterAckMarker} proves its
  * disk current needs only one other register, which must be complete too. Without that proof and without the merge, a peer may not know
  * that the relay has moved to this machine. It then takes home's position only once no other machine can have a proof.
  *
@@ -71,6 +71,7 @@ final class RegisterRecovery {
     private final Set<String> answeredPeers = new HashSet<>();
 
     private long minReadSeqNo = UNKNOWN_SEQ_NO;
+    private UnprovenMerge unprovenMerge;
 
     /** The lowest position of home that can become {@link #minReadSeqNo}. */
     private long homeBoundSeqNo = UNKNOWN_SEQ_NO;
@@ -94,6 +95,7 @@ final class RegisterRecovery {
         this.store = store;
         this.ackMarker = ackMarker;
         startNanos = context.loop().getNanoTime();
+        unprovenMerge = new UnprovenMerge(context.loop());
         overrideAvailable = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
     }
 
@@ -129,6 +131,7 @@ final class RegisterRecovery {
         ackMarker.discardProof();
         minReadSeqNo = UNKNOWN_SEQ_NO;
         homeBoundSeqNo = UNKNOWN_SEQ_NO;
+        unprovenMerge = new UnprovenMerge(context.loop());
         answeredPeers.clear();
     }
 
@@ -143,27 +146,48 @@ final class RegisterRecovery {
         overrideAvailable = false;
         ackMarker.recordMerge(incarnation);
         // Two empty registers may be the majority that held the point. Then only home can bound it.
-        // Until a joining relay has voted, so may any two that are incomplete: its register stands for one that is
-        // gone.
-        boolean isReplacing = values.stream()
-                .anyMatch(value ->
-                        value.empty() && value.relay().equals(getVotingSet().joiningRelay()));
-        if (values.stream()
-                        .filter(value -> value.empty() || (isReplacing && !value.complete()))
-                        .count()
-                < 2) {
+        if (values.stream().filter(RegisterValue::empty).count() >= 2) {
+            return false;
+        }
+        if (values.stream().filter(value -> value.complete() && !value.empty()).count() >= 2) {
             lowerMinReadSeqNo(getRegisterSeqNo());
             return false;
         }
-        return values.stream().filter(RegisterValue::empty).count() < 2;
+        // Until a joining relay has voted, its register stands for that of the leaving one.
+        boolean isReplacing = values.stream()
+                .anyMatch(value ->
+                        value.empty() && value.relay().equals(getVotingSet().joiningRelay()));
+        if (!isReplacing) {
+            startUnprovenMerge();
+        }
+        return isReplacing;
     }
 
     /** Takes the register that the leaving relay has read after the merge, and after it has stopped voting. */
     void mergeLeavingRegister(RegisterValue value) {
         store.raiseState(value.toEpochTick(), value.incarnations());
         if (!value.empty()) {
-            lowerMinReadSeqNo(getRegisterSeqNo());
+            startUnprovenMerge();
         }
+    }
+
+    private void startUnprovenMerge() {
+        if (minReadSeqNo > getRegisterSeqNo()) {
+            LOG.info(
+                    "no two acknowledgement markers prove the read point {}. This relay votes once the region has caught up with home, or"
+                            + " after {} s if no index node knows a later point, and home is unreachable or confirms this one",
+                    getRegisterSeqNo(),
+                    UnprovenMerge.TIMEOUT.toSeconds());
+        }
+        unprovenMerge.startTimeout(getRegisterSeqNo());
+    }
+
+    UnprovenMerge getUnprovenMerge() {
+        return unprovenMerge;
+    }
+
+    void maybeTakeUnprovenMerge() {
+        unprovenMerge.findBound().ifPresent(this::lowerMinReadSeqNo);
     }
 
     void acceptHandover(Handover handover) {

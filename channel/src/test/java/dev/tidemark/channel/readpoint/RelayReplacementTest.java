@@ -153,6 +153,47 @@ class RelayReplacementTest {
         assertThat(region.getVotingSet().joiningRelay()).isEqualTo("relay-4");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void waitsForTheCatchUpOfAConnectedRegionIfBothHoldersHaveLostThePoint(boolean areBothOld, boolean hasNewLeader) {
+        restartWithOldHolder(areBothOld);
+        if (hasNewLeader) {
+            region.reportedPointSeqNos.clear();
+        }
+        assertThat(countReads(Duration.ofSeconds(40))).isZero();
+
+        INDEX_NODES.forEach(region::startIndexNode);
+        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesNothingInACutOffRegionIfAnIndexNodeKnowsThePointThatBothHoldersHaveLost(boolean areBothOld) {
+        restartWithOldHolder(areBothOld);
+        region.connected = false;
+        region.stalledIndexNodes.addAll(INDEX_NODES);
+        region.startIndexNode(INDEX_NODES.getFirst());
+
+        assertThat(countReads(Duration.ofSeconds(40))).isZero();
+    }
+
+    /** The stalled replicas never reach home's position, as during a backfill. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesAtTheLastPointAfterAPowerLossWithOneEmptyDisk(boolean isConnected) {
+        startRegion(3);
+        region.stalledIndexNodes.addAll(INDEX_NODES);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        region.connected = isConnected;
+        disks.put("relay-1", new SimulatedDisk());
+        RELAYS.forEach(relay -> restartRelay(relay, disks.get(relay), Settings.DEFAULTS));
+        region.simulation.runFor(Duration.ofSeconds(17));
+
+        assertThat(countReads(Duration.ofSeconds(1))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
     /** An expected failure. Both cases equal a power loss before the point, which a region that is cut off must survive. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -64,6 +64,7 @@ final class SimulatedRegion {
     final Set<String> stalledRelays = new HashSet<>();
     final Map<String, RegionLink.View> views = new TreeMap<>();
     final List<RegionStatus> reportedStatuses = new ArrayList<>();
+    final Map<String, Long> reportedPointSeqNos = new HashMap<>();
     private final Map<String, SimulatedDisk> indexDisks = new TreeMap<>();
 
     /** The catalogs after the first, which differ only in the topology. */
@@ -222,8 +223,11 @@ final class SimulatedRegion {
             public <R> CompletableFuture<R> callLeader(
                     Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
                 CompletableFuture<R> response = new CompletableFuture<>();
-                if (request instanceof RegionReport(RegionStatus status, long _, var _, var _, var _, var _)) {
-                    reportedStatuses.add(status);
+                if (request instanceof RegionReport report) {
+                    reportedStatuses.add(report.status());
+                    if (connected && report.pointRecovered()) {
+                        reportedPointSeqNos.put(REGION, report.status().point().seqNo());
+                    }
                 }
                 if (connected
                         && admitsRelays
@@ -232,8 +236,8 @@ final class SimulatedRegion {
                     commitVotingSet(
                             version -> new VotingSet(version, getVotingSet().voters(), null));
                 } else if (connected && answersProbes && request instanceof CommitProbe) {
-                    CommitPosition position =
-                            new CommitPosition(getCommittedTick().seqNo(), homeHistory);
+                    CommitPosition position = new CommitPosition(
+                            getCommittedTick().seqNo(), homeHistory, Map.copyOf(reportedPointSeqNos));
                     context.loop()
                             .schedule(
                                     Duration.ofMillis(120),

@@ -169,7 +169,7 @@ final class Leader {
     /** Nothing after the appended position can be committed yet, and the barrier proves that for other leaders too. */
     CompletableFuture<CommitPosition> probeCommitPosition() {
         CommitPosition position = new CommitPosition(
-                proposer.getAppendedSeqNo(), proposer.getCatalog().history());
+                proposer.getAppendedSeqNo(), proposer.getCatalog().history(), regions.getReportedPointSeqNos());
         return proposer.awaitCommit(probeBarrierInterval).thenApply(_ -> position);
     }
 
@@ -281,6 +281,9 @@ final class Leader {
             return;
         }
         regions.addReport(status);
+        if (report.pointRecovered()) {
+            regions.recordPoint(status);
+        }
         lostWriteDetector.maybeBeginHold();
         // The positions of another history say nothing about this one.
         if (status.link().needsReseed() || status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {

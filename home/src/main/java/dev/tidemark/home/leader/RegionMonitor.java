@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class RegionMonitor {
     private final Map<String, Map<String, Report>> reportsByRegion = new HashMap<>();
     private final Map<String, Map<ShardId, ShardPosition>> shardPositionsByRegion = new HashMap<>();
     private final Map<String, WanByteCounter> wanBytesByRegion = new HashMap<>();
+    private final Map<String, Long> pointSeqNosByRegion = new TreeMap<>();
 
     RegionMonitor(EventLoop loop) {
         this.loop = loop;
@@ -59,6 +61,15 @@ final class RegionMonitor {
                     status.region(),
                     getWanBytes(status.region()).addIncrease(previous.status().link(), status.link()));
         }
+    }
+
+    void recordPoint(RegionStatus status) {
+        pointSeqNosByRegion.put(status.region(), status.point().seqNo());
+    }
+
+    /** Returns each region's last recorded point, by which its relays can recognize old disks after a restart. */
+    Map<String, Long> getReportedPointSeqNos() {
+        return new TreeMap<>(pointSeqNosByRegion);
     }
 
     private WanByteCounter getWanBytes(String region) {

@@ -78,7 +78,7 @@ class DowntimeTrackerTest {
             for (String relay : relays) {
                 RegionStatus status =
                         new RegionStatus("eu", relay, Tick.ZERO, 0L, Map.of(), link, Map.of(), unavailableNodes);
-                tracker.addReport(new RegionReport(status, 0, downNodes, Map.of(), 0, null), TOPOLOGY, nowNanos);
+                tracker.addReport(new RegionReport(status, 0, downNodes, Map.of(), 0, null, false), TOPOLOGY, nowNanos);
             }
         }
     }

@@ -173,7 +173,7 @@ class RegionEvidenceTest {
         LinkStatus link = new LinkStatus(null, "us", List.of(), logEnd.seqNo(), 0, 0, 0, historyMismatch);
         String region = relay.substring(0, relay.indexOf('-'));
         var status = new RegionStatus(region, relay, Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
-        home.call(new RegionReport(status, 0, List.of(), Map.of(), 0, List.of(logEnd)));
+        home.call(new RegionReport(status, 0, List.of(), Map.of(), 0, List.of(logEnd), false));
     }
 
     private static void assertUnknown(String regions, Runnable change) {
