@@ -76,6 +76,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [search-fixed-cost](search-fixed-cost.md) | The profile of moving a search, and what remains |
 | [cluster-cost](cluster-cost.md) | CPU per role of the new shard and attribute updates, beside 0.3.0 |
 | [marketplace-peak](marketplace-peak.md) | The regional and the whole peak on separate machines |
+| [time-profile](time-profile.md) | Where the time goes at full size, beside its limits |
 | [search-queue](search-queue.md) | Starting search workers by the queued work |
 | [large-shard-costs](large-shard-costs.md) | Rows, sorts, facets and fixed costs on 6.7 million listings |
 | [text-matching](text-matching.md) | Vectorized unions, and the distance from the prototype |
