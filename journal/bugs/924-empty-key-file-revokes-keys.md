@@ -6,8 +6,11 @@
 
 **Fix.** A reload treats a file of 0 bytes as malformed, logs that, and keeps the keys. A file with only a comment still revokes all.
 
-**Cost.** Deleting the last line no longer revokes its key, unless a comment replaces it. A copy that pauses exactly at the end of a line still looks like a revocation of the later lines; the manual recommends a rename.
+A copy that paused at the end of a line still looked like a revocation of the later lines, and no rule on the content of such a file can tell the two apart. So `init` now writes a first and a last comment line, and adds them to an existing file.
+A file with the first and without the last is being copied. If it stays so for 30 s it applies, because an edit that removes the last line must not keep a revoked key valid.
 
-**Test.** `KeyReloadTest.keepsTheKeysWhileACopyHasTruncatedTheirFile`.
+**Rejected.** Delaying every revocation, which the manual promises within about 2 s. Asking the kernel whether the file is open for writing: a lease sends a signal that ends the JVM, and does not work on every file system.
 
-**Expected failure.** `KeyReloadTest.keepsTheKeysWhileACopyPausesAtTheEndOfALine` shows the copy that pauses at the end of a line.
+**Cost.** Emptying the file no longer revokes its keys, unless a comment remains. A file of 0.4.0 is protected only once `init` has run on it again.
+
+**Tests.** `KeyReloadTest`.

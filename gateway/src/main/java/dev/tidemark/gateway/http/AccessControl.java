@@ -28,9 +28,13 @@ final class AccessControl {
     private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
     private static final AsciiString FETCH_DESTINATION = AsciiString.cached("sec-fetch-dest");
 
+    /** A file stays truncated for longer than any copy if an edit has removed its last line. Its revocations must still apply. */
+    static final int MAX_TRUNCATED_RELOAD_COUNT = 15;
+
     private final @Nullable Path keyFile;
     private volatile @Nullable ApiKeys keys;
     private String lastReloadError = "";
+    private int truncatedReloadCount;
 
     /** Without {@code keyFile} every request that names a loopback host is allowed. */
     AccessControl(@Nullable Path keyFile) {
@@ -38,10 +42,19 @@ final class AccessControl {
         keys = keyFile == null ? null : ApiKeys.readFile(keyFile);
     }
 
-    /** Keeps the current keys if the file is unreadable, malformed or empty. */
+    /** Keeps the current keys if the file is unreadable, malformed, empty or being copied. */
     synchronized void reloadKeys() {
         try {
-            keys = keyFile == null ? null : ApiKeys.rereadFile(keyFile);
+            ApiKeys newKeys = keyFile == null ? null : ApiKeys.rereadFile(keyFile);
+            if (newKeys == null || !newKeys.isTruncated()) {
+                truncatedReloadCount = 0;
+            } else if (truncatedReloadCount < MAX_TRUNCATED_RELOAD_COUNT) {
+                truncatedReloadCount++;
+                throw new IllegalArgumentException(
+                        keyFile + " lacks its last comment line, as during a copy; it applies after "
+                                + MAX_TRUNCATED_RELOAD_COUNT + " further reloads");
+            }
+            keys = newKeys;
             lastReloadError = "";
         } catch (IllegalArgumentException | UncheckedIOException e) {
             String error = String.valueOf(e.getMessage());

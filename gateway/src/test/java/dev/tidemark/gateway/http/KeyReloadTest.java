@@ -2,7 +2,6 @@ package dev.tidemark.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.protocol.access.Access;
@@ -25,8 +24,7 @@ class KeyReloadTest {
         Path keyFile =
                 Files.writeString(directory.resolve("api-keys.txt"), ApiKeys.formatLine("shop", Access.READ, "key"));
         AccessControl accessControl = new AccessControl(keyFile);
-        HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
-        request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer key");
+        HttpRequest request = createRequest();
 
         Files.writeString(keyFile, "");
         accessControl.reloadKeys();
@@ -40,24 +38,47 @@ class KeyReloadTest {
                         error -> assertThat(error.getStatus()).isEqualTo(401));
     }
 
-    /** An expected failure: a partial copy revokes the keys of the missing lines. Once it passes, keep only the inner assertion. */
     @Test
     void keepsTheKeysWhileACopyPausesAtTheEndOfALine(@TempDir Path directory) throws IOException {
-        String firstLine = ApiKeys.formatLine("feed", Access.WRITE, "other");
-        Path keyFile = Files.writeString(
-                directory.resolve("api-keys.txt"), firstLine + ApiKeys.formatLine("shop", Access.READ, "key"));
-        AccessControl accessControl = new AccessControl(keyFile);
-        HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
-        request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer key");
-        assertThat(accessControl.authenticateRequest(request)).isEqualTo(Access.READ);
+        Path keyFile = directory.resolve("api-keys.txt");
+        String text = ApiKeys.formatFile(
+                keyFile,
+                ApiKeys.formatLine("feed", Access.WRITE, "other") + ApiKeys.formatLine("shop", Access.READ, "key"));
+        AccessControl accessControl = new AccessControl(Files.writeString(keyFile, text));
 
         try (Writer copy = Files.newBufferedWriter(keyFile)) {
-            copy.write(firstLine);
-            copy.flush();
-            accessControl.reloadKeys();
-            Throwable refusal = catchThrowable(() -> accessControl.authenticateRequest(request));
+            for (String line : text.lines().toList()) {
+                copy.write(line + "\n");
+                copy.flush();
+                accessControl.reloadKeys();
 
-            assertThatThrownBy(() -> assertThat(refusal).isNull()).isInstanceOf(AssertionError.class);
+                assertThat(accessControl.authenticateRequest(createRequest())).isEqualTo(Access.READ);
+            }
         }
+        Files.writeString(keyFile, text.replaceFirst("shop .*\n", ""));
+        accessControl.reloadKeys();
+        assertThatThrownBy(() -> accessControl.authenticateRequest(createRequest()))
+                .hasMessageContaining("unknown API key");
+    }
+
+    @Test
+    void appliesAFileThatStaysTruncated(@TempDir Path directory) throws IOException {
+        Path keyFile = directory.resolve("api-keys.txt");
+        String text = ApiKeys.formatFile(keyFile, ApiKeys.formatLine("shop", Access.READ, "key"));
+        AccessControl accessControl = new AccessControl(Files.writeString(keyFile, text));
+
+        Files.writeString(keyFile, text.substring(0, text.indexOf("shop")));
+        for (int count = 0; count <= AccessControl.MAX_TRUNCATED_RELOAD_COUNT; count++) {
+            accessControl.reloadKeys();
+        }
+
+        assertThatThrownBy(() -> accessControl.authenticateRequest(createRequest()))
+                .hasMessageContaining("unknown API key");
+    }
+
+    private static HttpRequest createRequest() {
+        HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+        request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer key");
+        return request;
     }
 }

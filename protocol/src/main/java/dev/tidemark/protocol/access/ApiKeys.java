@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +26,21 @@ import org.jspecify.annotations.Nullable;
 public final class ApiKeys {
     private static final Pattern LINE = Pattern.compile("(\\S+)\\s+(read|write|admin)\\s+sha256:([0-9a-f]{64})");
 
+    /** A file with the first line is whole only with the last. Both are comments to earlier releases. */
+    private static final String FIRST_LINE = "# Tidemark API keys. Keep this line and the last one.";
+
+    private static final String LAST_LINE = "# End of the API keys.";
+
     /** One key, without the key itself. */
     public record Entry(String name, Access role, byte[] hash) {}
 
     private final List<Entry> entries;
 
-    private ApiKeys(List<Entry> entries) {
+    private final boolean truncated;
+
+    private ApiKeys(List<Entry> entries, boolean truncated) {
         this.entries = entries;
+        this.truncated = truncated;
     }
 
     public static ApiKeys readFile(Path file) {
@@ -48,7 +58,9 @@ public final class ApiKeys {
 
     private static List<String> readLines(Path file) {
         try {
-            return Files.readAllLines(file);
+            return Files.readAllLines(file).stream()
+                    .map(line -> line.replace("\uFEFF", "").strip())
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "cannot read " + file + ", which 'tidemark init' writes: "
@@ -61,7 +73,7 @@ public final class ApiKeys {
     private static ApiKeys parseLines(Path file, List<String> lines) {
         List<Entry> entries = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++) {
-            String line = lines.get(i).replace("\uFEFF", "").strip();
+            String line = lines.get(i);
             Matcher fields = LINE.matcher(line);
             if (fields.matches()) {
                 Access role = Access.valueOf(fields.group(2).toUpperCase(Locale.ROOT));
@@ -71,7 +83,24 @@ public final class ApiKeys {
                         file + ":" + (i + 1) + ": expected NAME read|write|admin sha256:HEX");
             }
         }
-        return new ApiKeys(List.copyOf(entries));
+        boolean truncated = lines.size() == 1
+                ? lines.getFirst().length() > 2 && FIRST_LINE.startsWith(lines.getFirst())
+                : lines.contains(FIRST_LINE) && !lines.contains(LAST_LINE);
+        return new ApiKeys(List.copyOf(entries), truncated);
+    }
+
+    /** Returns the text of {@code file}, which need not exist, with the further {@code keyLines}, between the lines that show it to be whole. */
+    public static String formatFile(Path file, String keyLines) {
+        Stream<String> existingLines = Files.exists(file) ? readLines(file).stream() : Stream.empty();
+        return existingLines
+                .filter(line -> !line.equals(FIRST_LINE) && !line.equals(LAST_LINE))
+                .map(line -> line + "\n")
+                .collect(Collectors.joining("", FIRST_LINE + "\n", keyLines + LAST_LINE + "\n"));
+    }
+
+    /** Returns whether the file begins as {@link #formatFile} writes it, and lacks its end, as during a copy. */
+    public boolean isTruncated() {
+        return truncated;
     }
 
     public static String generateKey() {

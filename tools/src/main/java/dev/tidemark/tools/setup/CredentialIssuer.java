@@ -7,7 +7,6 @@ import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -28,6 +27,13 @@ public record CredentialIssuer(SecurityDirectory directory, String clusterId, Co
             for (Access role : Access.values()) {
                 issueApiKey(role.toString(), role);
             }
+        }
+        // A file of release 0.4.0 lacks the lines by which a gateway recognizes an unfinished copy.
+        Path hashFile = directory.getApiKeyHashFile();
+        String text = ApiKeys.formatFile(hashFile, "");
+        if (!text.equals(Files.readString(hashFile))) {
+            Files.writeString(hashFile, text);
+            onWritten.accept(hashFile);
         }
     }
 
@@ -55,12 +61,7 @@ public record CredentialIssuer(SecurityDirectory directory, String clusterId, Co
         }
         String key = ApiKeys.generateKey();
         CertificateAuthority.writeSecret(keyFile, key + "\n");
-        String separator = hashFileExists && !Files.readString(hashFile).endsWith("\n") ? "\n" : "";
-        Files.writeString(
-                hashFile,
-                separator + ApiKeys.formatLine(name, role, key),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.APPEND);
+        Files.writeString(hashFile, ApiKeys.formatFile(hashFile, ApiKeys.formatLine(name, role, key)));
         onWritten.accept(keyFile);
         onWritten.accept(hashFile);
     }
