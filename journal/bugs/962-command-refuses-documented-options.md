@@ -4,8 +4,8 @@
 
 **How it showed.** `rebuild` refuses `--setting sort=null`, and options beside `--file`.
 
-**Cause,** by reading. `RebuildCommand.createBody` sends `null` as a string, and puts options beside `settings.index`.
+**Cause.** `RebuildCommand.createBody` sends `null` as a string, and puts options beside `settings.index`.
 
-**Open.** No fix has been tried yet.
+**Fix.** An option first removes every spelling of its setting from the file's body, with the values above and below it. The value `null` is sent as JSON's null.
 
-**Test.** `rebuild_command_refuses_documented_options`, which is expected to fail.
+**Test.** `RebuildCommandTest`.

@@ -73,7 +73,10 @@ final class RebuildCommand implements Callable<Integer> {
     @Nullable
     Integer replicaCount;
 
-    @Option(names = "--setting", paramLabel = "KEY=VALUE", description = "Another index setting. Repeatable.")
+    @Option(
+            names = "--setting",
+            paramLabel = "KEY=VALUE",
+            description = "Another index setting; null restores its default. Repeatable.")
     Map<String, String> settings = new LinkedHashMap<>();
 
     @Option(
@@ -268,17 +271,17 @@ final class RebuildCommand implements Callable<Integer> {
         return "/" + RestRequest.encodeSegment(indexName) + "/_rebuild";
     }
 
-    private ObjectNode createBody() throws IOException {
+    ObjectNode createBody() throws IOException {
         ObjectNode body = bodyFile == null ? Json.MAPPER.createObjectNode() : JsonFiles.readObject(bodyFile);
         if (mappingsFile != null) {
             body.set("mappings", JsonFiles.readObject(mappingsFile));
         }
-        settings.forEach((key, value) -> body.withObjectProperty("settings").put(key, value));
+        settings.forEach((key, value) -> overrideSetting(body, key, value.equals("null") ? null : value));
         if (shardCount != null) {
-            body.withObjectProperty("settings").put("number_of_shards", shardCount);
+            overrideSetting(body, "number_of_shards", shardCount.toString());
         }
         if (replicaCount != null) {
-            body.withObjectProperty("settings").put("number_of_replicas", replicaCount);
+            overrideSetting(body, "number_of_replicas", replicaCount.toString());
         }
         if (rollbackRegion == null) {
             confirmedFields.forEach(field ->
@@ -294,6 +297,30 @@ final class RebuildCommand implements Callable<Integer> {
             body.put("cutover", cutover);
         }
         return body;
+    }
+
+    private static void overrideSetting(ObjectNode body, String key, @Nullable String value) {
+        ObjectNode allSettings = body.withObjectProperty("settings");
+        removeSetting(allSettings, "", toSettingPrefix(key));
+        allSettings.put(key, value);
+    }
+
+    /** Removes each spelling of the setting that {@code removedPrefix} names, with the values above and below it. */
+    private static void removeSetting(ObjectNode parent, String parentPrefix, String removedPrefix) {
+        for (String name : List.copyOf(parent.propertyNames())) {
+            String prefix = toSettingPrefix(parentPrefix + name);
+            if (prefix.startsWith(removedPrefix)) {
+                parent.remove(name);
+            } else if (parent.get(name) instanceof ObjectNode child) {
+                removeSetting(child, prefix, removedPrefix);
+            } else if (removedPrefix.startsWith(prefix)) {
+                parent.remove(name);
+            }
+        }
+    }
+
+    private static String toSettingPrefix(String key) {
+        return (key + ".").replaceFirst("^index\\.", "");
     }
 
     private void awaitRebuild(RestTarget target, LiveDisplay display, boolean manual)
