@@ -8,4 +8,4 @@
 
 **Fix.** Each new page of a request releases the memory of the previous one (`PageReservation`). It costs nothing.
 
-**Test.** `PageReservationTest` covers the class. Only the tester's script covers its use in `ChangePoll`.
+**Tests.** `PageReservationTest` covers the class, and `ChangePollTest` its use. Without the fix, the latter gets the 413.

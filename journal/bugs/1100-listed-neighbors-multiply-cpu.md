@@ -10,4 +10,4 @@
 
 **Wrong guess.** Restricting the lookups alone left 6.1 s. Most of the time went to writing and parsing a JSON object of 9,600 properties in each sub-search.
 
-**Test.** The tester's script compares CPU times, which no Java test can do without depending on timing. `NeighborConsistencyTest` and `VectorSearchTest` check the results.
+**Tests.** `ListedNeighborsTest` counts the lookups of 600 ids in 12 shards: 600, and 7,200 without the hash range. Only the tester's script measures the CPU time. `NeighborConsistencyTest` and `VectorSearchTest` check the results.
