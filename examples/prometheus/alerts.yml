@@ -7,8 +7,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.instance }} cannot be scraped."
+      - alert: TidemarkRegionNotScraped
+        expr: max by (region) (up{job="tidemark"}) == 0 or absent(up{job="tidemark"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of region {{ $labels.region }} can be scraped. The region, or the gateway that Prometheus uses, is down."
+      # The leader may be in a region that cannot be scraped.
       - alert: TidemarkNoLeader
-        expr: max(tidemark_home_leader) == 0 or absent(tidemark_home_leader)
+        expr: >
+          (max(tidemark_home_leader) == 0 or absent(tidemark_home_leader))
+          and on () min(max by (region) (up{job="tidemark"})) == 1
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -4,8 +4,11 @@
 
 **How it showed.** The alert "every write fails" fires when one gateway dies.
 
-**Cause,** by reading. Every scrape goes through one gateway, and the alert takes an absent metric for a missing leader.
+**Cause.** Every scrape goes through one gateway, and the alert takes an absent metric for a missing leader.
 
-**Open.** No fix has been tried yet.
+**Fix.** `TidemarkNoLeader` fires only while every region has a node that is scraped. The new critical alert `TidemarkRegionNotScraped` covers the rest, and names the gateway as a possible cause.
+The first also fired if only the leader's region could not be scraped, and a follower elsewhere could.
 
-**Test.** `monitoring_no_leader_alert_fires_with_leader`, which is expected to fail.
+**Cost.** While a whole region is down, only the second alert fires, even if there is no leader either.
+
+**Test.** `MonitoringIT.reportsAMissingLeaderOnlyIfEveryRegionIsScraped` runs four cases in `promtool`.

@@ -4,8 +4,8 @@
 
 **How it showed.** The status page's search fails on an index with a nested field.
 
-**Cause,** by reading. `listSearchableFields` in `ui.js` descends into `nested`.
+**Cause.** `listSearchableFields` in `ui.js` descends into `nested`.
 
-**Open.** No fix has been tried yet.
+**Fix.** The search box omits nested fields. A search body in JSON still reaches them.
 
-**Test.** `monitoring_status_page_search_fails_on_nested`, which is expected to fail.
+**Test.** The index of `MonitoringIT`, which a browser searches, has a nested field.

@@ -38,7 +38,8 @@ class MonitoringIT {
                 "monitoring",
                 LocalClusterSpec.builder().regionCount(2).enableSecurity().setting("stale_after", "8s"));
         cluster.createIndex("listings", """
-                {"settings": {"number_of_shards": 1}, "mappings": {"properties": {"title": {"type": "text"}}}}""");
+                {"settings": {"number_of_shards": 1}, "mappings": {"properties": {"title": {"type": "text"},
+                  "variants": {"type": "nested", "properties": {"size": {"type": "keyword"}}}}}}""");
         cluster.execute(HOME, "PUT", "/listings/_doc/1", "{\"title\": \"pine chair\"}");
         String document = Json.MAPPER.writeValueAsString(Map.of("title", "oak table " + MARKUP, MARKUP, 1));
         cluster.execute(REMOTE, "PUT", "/listings/_doc/" + RestRequest.encodeSegment(MARKUP) + "?refresh", document);
@@ -103,6 +104,12 @@ class MonitoringIT {
         assertThat(Programs.runCommand(
                         new ProcessBuilder(Programs.locateOrSkip("promtool"), "check", "config", configuration)))
                 .contains("rules found");
+    }
+
+    @Test
+    void reportsAMissingLeaderOnlyIfEveryRegionIsScraped() throws Exception {
+        Programs.runCommand(new ProcessBuilder(
+                Programs.locateOrSkip("promtool"), "test", "rules", "src/test/resources/alert-tests.yml"));
     }
 
     @Test

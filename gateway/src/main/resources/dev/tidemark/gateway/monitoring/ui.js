@@ -330,7 +330,7 @@ async function pollCluster(pollCount) {
 function listSearchableFields(parent, prefix) {
   return Object.entries({ ...parent.properties, ...parent.fields }).flatMap(([name, field]) => [
     ...((field.type === 'text' || field.type === 'keyword') && field.index !== false ? [prefix + name] : []),
-    ...listSearchableFields(field, `${prefix}${name}.`),
+    ...(field.type === 'nested' ? [] : listSearchableFields(field, `${prefix}${name}.`)),
   ]);
 }
 
