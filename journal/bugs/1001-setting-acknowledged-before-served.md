@@ -4,8 +4,10 @@
 
 **How it showed.** `PUT _settings` is acknowledged before the region serves it.
 
-**Cause,** by reading. `SettingsUpdate` awaits the catalog only for settings that affect searches. Always waiting must not block `recover` during a write hold.
+**Cause.** `SettingsUpdate` awaits the catalog only for settings that affect searches.
 
-**Open.** No fix has been tried yet.
+**Fix.** It always waits, as a change of aliases does. In a region that needs a re-seed the wait ends at once, with `"acknowledged": false`, which `recover` does not read.
 
-**Test.** `readpoint_setting_acknowledged_before_served`, which is expected to fail.
+**Cost.** The request takes one replication lag longer.
+
+**Test.** `GatewayRoleTest.acknowledgesASettingOnlyOnceThisRegionServesIt`.

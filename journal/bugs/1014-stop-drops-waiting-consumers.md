@@ -8,8 +8,8 @@
 
 **Fix.** The gateway ends every wait before it stops its server, so each consumer gets its cursor. It costs nothing.
 
-**Remainder.** A request for health with `wait_for_status` and a `timeout` above 15 s is still closed.
+A request for health with a `timeout` above 15 s was still closed, as was any other long wait. The server now answers each request that outlasts those 15 s with 503, which for a write says that it may have taken effect. A stop takes up to 1 s longer then.
 
-**Test.** `GatewayRoleTest.answersAWaitingRequestForChangesWhenItStops`.
+**Rejected.** Ending every wait when the stop begins. That would fail a `refresh=wait_for` that succeeds a moment later.
 
-**Expected failure.** `GatewayRoleTest.answersAWaitingRequestForHealthWhenItStops` shows the remainder.
+**Tests.** `GatewayRoleTest.answersAWaitingRequestForChangesWhenItStops` and `answersAWaitingRequestForHealthWhenItStops`.

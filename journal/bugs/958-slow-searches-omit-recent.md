@@ -4,8 +4,12 @@
 
 **How it showed.** `/_slow_searches` is empty although a recent search was slow.
 
-**Cause,** by reading. `SlowSearches.addSlowest` drops the 21st slowest search, although it outlives the others.
+**Cause.** `SlowSearches.addSlowest` drops the 21st slowest search, although it outlives the others.
 
-**Open.** No fix has been tried yet.
+**Fix.** Each interval of 10 s keeps its own 20 slowest searches (`SlowestSearches`). Only a search that expires within 10 s can be missing.
 
-**Test.** `monitoring_slow_searches_omit_recent`, which is expected to fail.
+**Rejected.** Dropping a search once 20 later ones are slower. That is exact, but keeps every search while a queue drains.
+
+**Cost.** A gateway keeps up to 1,820 entries, of at most 4,096 bytes of body each.
+
+**Test.** `SlowestSearchesTest`.

@@ -4,8 +4,10 @@
 
 **How it showed.** Health shows version 0.4 before that gateway accepts its features.
 
-**Cause,** by reading. `HealthRoutes` reports the required version, while reads use the catalog of the read point.
+**Cause.** `HealthRoutes` reports the required version, while reads use the catalog of the read point.
 
-**Open.** No fix has been tried yet.
+**Fix.** While only the region's read point lacks the version, such a request gets 503, which clients repeat.
 
-**Test.** `upgrade_health_reports_version_before_reads`, which is expected to fail.
+**Rejected.** Reporting the version of the read point. The manual allows a downgrade until the version has risen, so health must not report it late.
+
+**Test.** `GatewayRoleTest.asksForARetryWhileOnlyThisRegionLacksTheClusterVersion`.

@@ -73,7 +73,7 @@ public final class GatewayRole implements AutoCloseable {
         // The first match wins: the most frequent routes come first, and GET /metrics precedes GET /{index}.
         List<Route> routes = new ArrayList<>();
         ReadOperations reads = new ReadOperations(context, reader, readWorkers);
-        SearchTasks tasks = new SearchTasks(context, workers);
+        SearchTasks tasks = new SearchTasks(context, waiter::fetchReadPoint, workers);
         routes.addAll(new ReadRoutes(reads, protocol, tasks).listRoutes());
         routes.addAll(new WriteRoutes(context, home, reads, waiter, workers).listRoutes());
         changes = new ChangeRoutes(context, reader, protocol, changeWorkers);

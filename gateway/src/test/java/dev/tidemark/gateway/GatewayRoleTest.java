@@ -1,8 +1,6 @@
 package dev.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
@@ -10,6 +8,7 @@ import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -43,6 +42,7 @@ import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -57,6 +57,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -111,6 +112,10 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     private volatile List<String> unavailableNodes = List.of();
 
     private volatile boolean readsSucceed;
+
+    /** Whether the next read never ends. */
+    private final AtomicBoolean nextReadHangs = new AtomicBoolean();
+
     private final Semaphore readCount = new Semaphore(0);
 
     private RoleContext context;
@@ -184,7 +189,6 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         startGateway();
     }
 
-    /** An expected failure: the server closes the connection after its drain timeout. Once it passes, keep only the inner assertion. */
     @Test
     void answersAWaitingRequestForHealthWhenItStops() throws Exception {
         connection.sendRequest("GET /_cluster/health?wait_for_status=green&timeout=5m", "");
@@ -196,12 +200,10 @@ class GatewayRoleTest implements HomeClient, RegionReader {
                         == 1);
         CompletableFuture<Void> stop = CompletableFuture.runAsync(gateway::close, task -> new Thread(task).start());
 
-        Throwable failure = catchThrowable(connection::readResponse);
+        assertThat(connection.readResponse().getText()).contains("503", "this gateway has stopped");
         connection.close();
         stop.join();
         startGateway();
-
-        assertThatThrownBy(() -> assertThat(failure).isNull()).isInstanceOf(AssertionError.class);
     }
 
     /** The gateway closes a connection after a request without a key. */
@@ -237,6 +239,10 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     @Override
     public <T> CompletableFuture<ReadResult<T>> read(
             FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation) {
+        if (nextReadHangs.getAndSet(false)) {
+            readCount.release();
+            return new CompletableFuture<>();
+        }
         if (readsSucceed) {
             readCount.release();
             ReadSession session = (ReadSession) Proxy.newProxyInstance(
@@ -415,6 +421,59 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    @Test
+    void acknowledgesASettingOnlyOnceThisRegionServesIt() throws Exception {
+        for (long tickSeqNo : List.of(point.seqNo() + 1, point.seqNo())) {
+            connection.sendRequest("PUT /items/_settings?timeout=300ms", "{\"number_of_replicas\": 2}");
+            homeCalls
+                    .take()
+                    .response()
+                    .complete(
+                            new CatalogChangeRequest.Result(new CatalogResponse(CATALOG, tickSeqNo), null, TIMESTAMP));
+
+            assertThat(connection
+                            .readResponse()
+                            .parseJson()
+                            .required("acknowledged")
+                            .asBoolean())
+                    .isEqualTo(tickSeqNo == point.seqNo());
+        }
+    }
+
+    @Test
+    void asksForARetryWhileOnlyThisRegionLacksTheClusterVersion() throws IOException {
+        readsSucceed = true;
+        catalog = CATALOG.withClusterVersion(ClusterVersion.V0_3);
+        assertThat(connection.execute("GET /items/_changes", "").getText()).contains("400", "upgrade every node");
+
+        context.membership().getVersions().raiseRequiredVersion(ClusterVersion.LATEST);
+
+        assertThat(connection.execute("GET /items/_changes", "").getText()).contains("503", "try again");
+    }
+
+    @Test
+    void recordsAMultiSearchAndASearchWhoseClientHasLeft() throws Exception {
+        nextReadHangs.set(true);
+        connection.sendRequest("POST /items/_search", "{}");
+        readCount.acquire();
+        connection.close();
+        await().atMost(Duration.ofSeconds(30)).until(() -> countRecordedSearches() == 1);
+
+        readsSucceed = true;
+        connection = new RawConnection(gateway.getPort());
+        assertThat(connection
+                        .execute("POST /_msearch", "{\"index\":\"items\"}\n{\"timeout\":\"invalid\"}\n")
+                        .status())
+                .isEqualTo(200);
+        assertThat(countRecordedSearches()).isEqualTo(2);
+    }
+
+    private long countRecordedSearches() {
+        return context.metrics().find("tidemark.search.requests").tag("index", "items").timers().stream()
+                .mapToLong(Timer::count)
+                .sum();
     }
 
     @Test

@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code PUT /{index}/_settings}. A change that affects searches is acknowledged once this region serves it. */
+/** {@code PUT /{index}/_settings}. A change is acknowledged once this region serves it. */
 record SettingsUpdate(HomeCalls home, IndexRoutes indexRoutes, Settings settings) {
     CompletableFuture<RestResponse> updateSettings(RestRequest request) {
         String indexName = request.getIndexName();
@@ -29,9 +29,7 @@ record SettingsUpdate(HomeCalls home, IndexRoutes indexRoutes, Settings settings
         CompletableFuture<CatalogResponse> response = affectsSearches || DeletedRetention.isSetIn(changesJson)
                 ? home.callOnceForCatalog(request, catalog -> createChange(indexName, changes, catalog))
                 : home.callOnce(request, new UpdateIndexSettingsRequest(indexName, changesJson));
-        return response.thenCompose(updated -> affectsSearches
-                        ? indexRoutes.awaitCatalog(request, updated, timeout)
-                        : CompletableFuture.completedFuture(true))
+        return response.thenCompose(updated -> indexRoutes.awaitCatalog(request, updated, timeout))
                 .thenApply(served ->
                         RestResponse.ofJson(200, Json.MAPPER.createObjectNode().put("acknowledged", served)));
     }

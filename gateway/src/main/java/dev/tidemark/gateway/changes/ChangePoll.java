@@ -10,6 +10,7 @@ import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.search.ReadResponse;
 import dev.tidemark.gateway.search.ResponseWriter;
+import dev.tidemark.gateway.search.SearchVersionCheck;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -45,8 +46,9 @@ final class ChangePoll {
         awaitStep(
                 feed.reader().readDocuments(demand, session -> {
                     if (!session.getCatalog().supports(ClusterVersion.V0_4)) {
-                        throw ApiException.illegalArgument("[_changes] needs cluster version "
-                                + ClusterVersion.V0_4.getLabel() + "; upgrade every node");
+                        throw SearchVersionCheck.createError(
+                                "_changes",
+                                feed.context().membership().getVersions().getRequiredVersion());
                     }
                     return new ChangePage(feed, query, cursor, session, reservation.beginPage())
                             .collectChanges(session);

@@ -47,7 +47,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     record Timeouts(Duration idle, Duration transfer) {}
 
     enum Event {
-        CLOSE_IF_IDLE
+        CLOSE_IF_IDLE,
+        FAIL_REQUESTS
     }
 
     private final BooleanSupplier serverStopping;
@@ -102,6 +103,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event == Event.CLOSE_IF_IDLE && exchanges.isEmpty()) {
             context.close();
+        } else if (event == Event.FAIL_REQUESTS) {
+            exchanges.forEach(HttpExchange::failAtStop);
         }
     }
 

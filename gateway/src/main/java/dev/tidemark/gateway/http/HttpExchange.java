@@ -322,6 +322,15 @@ final class HttpExchange {
         return admitted.route().handler().handleRequest(request);
     }
 
+    /** Answers a request that has outlasted the server's drain timeout. Its handler ends as after a disconnection. */
+    void failAtStop() {
+        admission = null;
+        response.complete(
+                RestResponse.ofError(ApiException.unavailable("this gateway has stopped before the request ended"
+                        + (access == Access.READ ? "" : "; it may have taken effect"))));
+        disconnection.complete(null);
+    }
+
     /** Reports that the connection is closed. A running handler keeps its share of the budget until it ends. */
     void abortRequest() {
         if (admission != null) {

@@ -192,6 +192,8 @@ public final class HttpServer implements AutoCloseable {
                         channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.Event.CLOSE_IF_IDLE));
             }
         }
+        connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.Event.FAIL_REQUESTS));
+        connections.newCloseFuture().awaitUninterruptibly(IDLE_CLOSE_DELAY.toMillis());
         keyReloader.shutdown();
         ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }

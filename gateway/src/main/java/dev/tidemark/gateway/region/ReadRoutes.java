@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -91,14 +93,12 @@ public final class ReadRoutes {
                             Access.READ,
                             Route.addParameters(
                                     ReadProtocol.FRESHNESS_PARAMETERS, "scroll", "scroll_id", "rest_total_hits_as_int"),
-                            request -> formatResponse(
+                            request -> executeRead(
                                     request,
-                                    operations
-                                            .withRole(request::authorizeRequest)
-                                            .continueScroll(
-                                                    parseScrollRequest(request),
-                                                    protocol.parseDemand(request),
-                                                    request::reserveMemory)))
+                                    client -> client.continueScroll(
+                                            parseScrollRequest(request),
+                                            protocol.parseDemand(request),
+                                            request::reserveMemory)))
                     .withBody());
             routes.add(Route.of(
                             "DELETE" + path,
@@ -134,10 +134,10 @@ public final class ReadRoutes {
     private Route createBodyRoute(String signature, BodyRead read) {
         return Route.of(signature, Access.READ, Route.CHECKED_BY_HANDLER, request -> {
                     request.reserveMemoryForTree();
-                    return formatResponse(
+                    return executeRead(
                             request,
-                            read.executeRead(
-                                    operations.withRole(request::authorizeRequest),
+                            client -> read.executeRead(
+                                    client,
                                     request.findIndexName(),
                                     selectParameters(request),
                                     request.getBody(),
@@ -172,11 +172,24 @@ public final class ReadRoutes {
         return parameters;
     }
 
-    private CompletableFuture<RestResponse> formatResponse(RestRequest request, CompletableFuture<ReadResponse> read) {
-        return tasks.trackRead(request, request.cancelOnDisconnect(read)).thenApply(response -> {
-            Optional.ofNullable(response.remainingTime()).ifPresent(request::setFilterTimeout);
-            return ReadProtocol.addHeaders(
-                    RestResponse.ofJson(response.status(), response.body()), response.point(), response.generation());
-        });
+    /** Executes a read that may be a search, with the role of the request's key. */
+    private CompletableFuture<RestResponse> executeRead(
+            RestRequest request, Function<ReadOperations, CompletableFuture<ReadResponse>> starter) {
+        AtomicReference<@Nullable String> indexName = new AtomicReference<>();
+        CompletableFuture<ReadResponse> read =
+                starter.apply(operations.withRole(request::authorizeRequest).withIndexListener(indexName::set));
+        return tasks.trackRead(request, indexName.get(), request.cancelOnDisconnect(read))
+                .thenApply(response -> convertResponse(request, response));
+    }
+
+    private static CompletableFuture<RestResponse> formatResponse(
+            RestRequest request, CompletableFuture<ReadResponse> read) {
+        return request.cancelOnDisconnect(read).thenApply(response -> convertResponse(request, response));
+    }
+
+    private static RestResponse convertResponse(RestRequest request, ReadResponse response) {
+        Optional.ofNullable(response.remainingTime()).ifPresent(request::setFilterTimeout);
+        return ReadProtocol.addHeaders(
+                RestResponse.ofJson(response.status(), response.body()), response.point(), response.generation());
     }
 }

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -52,6 +53,7 @@ public final class ReadOperations {
     private final SearchLimits limits;
     private final Counter repeatCounter;
     private final Supplier<Access> roleSupplier;
+    private final Consumer<String> indexListener;
 
     /** A parsed request: the index whose generation it reports, its searches if they are known, and one attempt of it. */
     private record Read(
@@ -70,7 +72,8 @@ public final class ReadOperations {
                 workers,
                 SearchLimits.readLimits(context.settings()),
                 context.metrics().counter("tidemark.search.repeated"),
-                () -> Access.READ);
+                () -> Access.READ,
+                _ -> {});
     }
 
     private ReadOperations(
@@ -79,7 +82,9 @@ public final class ReadOperations {
             Executor workers,
             SearchLimits limits,
             Counter repeatCounter,
-            Supplier<Access> roleSupplier) {
+            Supplier<Access> roleSupplier,
+            Consumer<String> indexListener) {
+        this.indexListener = indexListener;
         this.context = context;
         this.workers = workers;
         this.regionReader = regionReader;
@@ -90,7 +95,13 @@ public final class ReadOperations {
 
     /** Returns these operations for a client whose role may exceed {@code read}. Only a read that needs more calls {@code newRoleSupplier}. */
     public ReadOperations withRole(Supplier<Access> newRoleSupplier) {
-        return new ReadOperations(context, regionReader, workers, limits, repeatCounter, newRoleSupplier);
+        return new ReadOperations(
+                context, regionReader, workers, limits, repeatCounter, newRoleSupplier, indexListener);
+    }
+
+    /** Returns these operations, each of which passes the name of its first index to {@code listener} before it returns. */
+    public ReadOperations withIndexListener(Consumer<String> listener) {
+        return new ReadOperations(context, regionReader, workers, limits, repeatCounter, roleSupplier, listener);
     }
 
     /** The result pins nothing before its first page. It must be closed, or it expires {@code keepAlive} after a page starts. */
@@ -439,6 +450,7 @@ public final class ReadOperations {
         } catch (ApiException e) {
             return CompletableFuture.failedFuture(e);
         }
+        indexListener.accept(read.indexName());
         Duration timeout = computeLongestTimeout(read.searches());
         Executor stepExecutor = executor.equals(workers) ? task.getWorkers() : executor;
         CompletableFuture<ReadResult<ResponseWriter>> result = regionReader.readDocuments(demand, session -> {

@@ -85,7 +85,7 @@ final class SearchOperation {
         roundLimits.checkDeadline();
         IndexMetadata index = session.getCatalog().getIndex(search.indexName());
         Generation generation = session.getActiveGeneration(index);
-        SearchVersionCheck.checkSearch(search.body(), session.getCatalog());
+        SearchVersionCheck.checkSearch(search.body(), session.getCatalog(), task.getRequiredVersion());
         definition = SearchDefinition.parseSearch(
                 search.body(), Schema.of(generation.layout()), limits, task.getNowMillis());
         task.checkSourceAccess(definition.hitFields().source());

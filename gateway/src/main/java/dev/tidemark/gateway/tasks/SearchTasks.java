@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.search.ReadResponse;
 import dev.tidemark.transport.RoleContext;
 import java.util.List;
@@ -15,29 +16,37 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The searches that run on one gateway. Thread-safe. */
 public final class SearchTasks {
     private static final int MAX_SOURCE_BYTES = 4_096;
     private static final int MAX_OPAQUE_ID_LENGTH = 256;
 
+    /** The status that the slow log has for a search whose client has left. */
+    private static final int CLIENT_CLOSED_STATUS = 499;
+
     private record Task(
             long id, String action, RestRequest request, long startNanos, CompletableFuture<ReadResponse> read) {}
 
     private final RoleContext context;
+    private final Supplier<CompletableFuture<ReadPoint>> pointSource;
     private final SlowSearches slowSearches;
     private final Map<Long, Task> tasksById = new ConcurrentHashMap<>();
 
     /** Starts at the wall clock, so that an id from before a restart names no other search. */
     private final AtomicLong lastId = new AtomicLong(System.currentTimeMillis() * 1_000);
 
-    public SearchTasks(RoleContext context, Executor logExecutor) {
+    public SearchTasks(RoleContext context, Supplier<CompletableFuture<ReadPoint>> pointSource, Executor logExecutor) {
         this.context = context;
+        this.pointSource = pointSource;
         slowSearches = new SlowSearches(context, logExecutor);
     }
 
-    /** Tracks {@code read} if it is a search. The result fails with status 400 if it is cancelled. */
-    public CompletableFuture<ReadResponse> trackRead(RestRequest request, CompletableFuture<ReadResponse> read) {
+    /** Tracks {@code read} if it is a search, of {@code indexName} or first of that index. The result fails with status 400 if it is cancelled. */
+    public CompletableFuture<ReadResponse> trackRead(
+            RestRequest request, @Nullable String indexName, CompletableFuture<ReadResponse> read) {
         String action = switch (request.getRoute().segments().getLast()) {
             case "_search", "_count" -> "indices:data/read/search";
             case "_msearch" -> "indices:data/read/msearch";
@@ -52,20 +61,39 @@ public final class SearchTasks {
         tasksById.put(task.id(), task);
         return read.handle((response, failure) -> {
             tasksById.remove(task.id());
-            if (failure != null) {
-                throw read.isCancelled() && !request.isDisconnected()
-                        ? new ApiException(
-                                400, "task_cancelled_exception", "the search was cancelled by a request to [_tasks]")
-                        : new CompletionException(failure);
-            }
             long durationNanos = context.loop().getNanoTime() - task.startNanos();
-            slowSearches.recordSearch(
-                    response,
-                    request.findKeyName(),
-                    durationNanos,
-                    indexName -> describeTask(task, indexName, durationNanos));
-            return response;
+            if (failure == null) {
+                recordSearch(
+                        task,
+                        response.indexName() == null ? indexName : response.indexName(),
+                        response.point(),
+                        response.status(),
+                        durationNanos);
+                return response;
+            }
+            if (read.isCancelled()) {
+                int status = request.isDisconnected() ? CLIENT_CLOSED_STATUS : 400;
+                var _ = pointSource
+                        .get()
+                        .thenAccept(point -> recordSearch(task, indexName, point, status, durationNanos));
+            }
+            throw read.isCancelled() && !request.isDisconnected()
+                    ? new ApiException(
+                            400, "task_cancelled_exception", "the search was cancelled by a request to [_tasks]")
+                    : new CompletionException(failure);
         });
+    }
+
+    private void recordSearch(Task task, @Nullable String indexName, ReadPoint point, int status, long durationNanos) {
+        if (indexName != null) {
+            slowSearches.recordSearch(
+                    point.catalog(),
+                    indexName,
+                    status,
+                    task.request().findKeyName(),
+                    durationNanos,
+                    concreteName -> describeTask(task, concreteName, durationNanos));
+        }
     }
 
     List<SearchInfo> executeRequest(TaskRequest request) {

@@ -1,13 +1,11 @@
 package dev.tidemark.gateway.tasks;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.gateway.search.ReadResponse;
 import dev.tidemark.mapping.SlowLogThresholds;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +29,6 @@ final class SlowSearches {
     private static final String TIMER_NAME = "tidemark.search.requests";
     private static final int MAX_QUEUED_LINE_COUNT = 256;
     private static final Duration MIN_SLOWEST_DURATION = Duration.ofMillis(100);
-    private static final Duration SLOWEST_RETENTION = Duration.ofMinutes(15);
 
     private record IndexState(String name, SlowLogThresholds thresholds, Map<String, Timer> timersByKeyName) {}
 
@@ -42,9 +39,7 @@ final class SlowSearches {
     private final Semaphore linePermits = new Semaphore(MAX_QUEUED_LINE_COUNT);
     private final Counter droppedLineCounter;
     private volatile CatalogState state = new CatalogState(-1, Map.of());
-
-    /** Guarded by this. */
-    private final List<SearchInfo> slowest = new ArrayList<>();
+    private final SlowestSearches slowest = new SlowestSearches();
 
     SlowSearches(RoleContext context, Executor logExecutor) {
         this.context = context;
@@ -54,9 +49,13 @@ final class SlowSearches {
 
     /** Calls {@code describer} with the name of the index, only for a slow search. */
     void recordSearch(
-            ReadResponse response, String keyName, long durationNanos, Function<String, SearchInfo> describer) {
-        IndexState index =
-                response.indexName() == null ? null : findIndex(response.point().catalog(), response.indexName());
+            Catalog catalog,
+            String indexName,
+            int status,
+            String keyName,
+            long durationNanos,
+            Function<String, SearchInfo> describer) {
+        IndexState index = findIndex(catalog, indexName);
         if (index == null) {
             return;
         }
@@ -69,10 +68,10 @@ final class SlowSearches {
             logSearch(
                     durationNanos >= index.thresholds().warnNanos() ? Level.WARN : Level.INFO,
                     describer.apply(index.name()),
-                    response.status());
+                    status);
         }
         if (durationNanos >= MIN_SLOWEST_DURATION.toNanos()) {
-            addSlowest(describer.apply(index.name()));
+            slowest.addSearch(describer.apply(index.name()), System.currentTimeMillis());
         }
     }
 
@@ -112,22 +111,7 @@ final class SlowSearches {
         });
     }
 
-    private synchronized void addSlowest(SearchInfo search) {
-        removeExpired();
-        slowest.add(search);
-        slowest.sort(SLOWEST_FIRST);
-        if (slowest.size() > MAX_SLOWEST_COUNT) {
-            slowest.removeLast();
-        }
-    }
-
-    synchronized List<SearchInfo> listSlowest() {
-        removeExpired();
-        return List.copyOf(slowest);
-    }
-
-    private void removeExpired() {
-        long minStartMillis = System.currentTimeMillis() - SLOWEST_RETENTION.toMillis();
-        slowest.removeIf(search -> search.startMillis() < minStartMillis);
+    List<SearchInfo> listSlowest() {
+        return slowest.listSearches(System.currentTimeMillis());
     }
 }

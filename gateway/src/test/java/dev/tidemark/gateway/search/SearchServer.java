@@ -104,7 +104,7 @@ final class SearchServer implements HomeClient, AutoCloseable {
         List<Route> routes = new ArrayList<>(new ReadRoutes(
                         fixture.operations,
                         new ReadProtocol(Settings.DEFAULTS),
-                        new SearchTasks(fixture.context, Runnable::run))
+                        new SearchTasks(fixture.context, waiter::fetchReadPoint, Runnable::run))
                 .listRoutes());
         routes.addAll(new WriteRoutes(fixture.context, this, fixture.operations, waiter, workers).listRoutes());
         server = new HttpServer(
