@@ -87,6 +87,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [definition-updates](definition-updates.md) | Synonyms and new fields without a rebuild |
 | [ranking](ranking.md) | Scripts and rank features as score functions |
 | [vector-search](vector-search.md) | Quantized vectors and graphs as a background cache |
+| [merging-two-homes](merging-two-homes.md) | Merging the writes of a cut-off home into those of its replacement |
 | [restore-in-another-region](restore-in-another-region.md) | A restore that keeps the cluster's identity |
 | [upgrade-test](upgrade-test.md) | An independent test of the upgrade, parity and zones |
 | [daily-work-test](daily-work-test.md) | An independent test of the feed, definitions, ranking and vectors |

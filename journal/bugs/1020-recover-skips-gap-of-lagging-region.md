@@ -12,4 +12,4 @@
 
 **Cost.** One request after a gap.
 
-**The limit.** An export by hand while home is down does not know the other regions' watermarks, and only prints the gap.
+**The remainder, fixed later.** An export by hand while home is down does not know the other regions' watermarks, and its load then ended the hold. The file now has the read point before its gap. Home counts each region that serves a later position as refuted, so `load` names it before the first row, unless it has `--allow-missing-writes` too. Such a load also awaits every region's report, because a later one would not make its index pending again. `RegionEvidenceTest.refusesAnExportWithAGapThatARegionServes` and `IndexExportTest.recordsAnAcceptedGapForTheLoad` show it.

@@ -12,4 +12,6 @@
 
 **Cost.** That of [898](898-recover-omits-deleted-indexes.md).
 
-**What remains.** Once home has purged its copy, or if a client created the index before `recover` did, the rows go into home's index of that name.
+**The remainder, fixed later.** Once home had purged its copy, or if a client had created the index before `recover` did, the rows still went into home's index of that name. Home now records through which position it has loaded the lost history (`CompletedRecovery`). It has had every index up to there, so `load` refuses one that is gone. An index that a client created during the hold stands for the lost one of its name, whose deletes are then final, and a successor replaces it. Three tests of `ExportTargetTest` show this.
+
+Two indexes that each home has created under one name after the recovery are still merged. Neither has a deleted document of the other.

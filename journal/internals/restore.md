@@ -72,7 +72,7 @@ bin/tidemark load --url "$URL" --index listings listings.ndjson
 
 Without a write hold, a re-seed begins at once. Load first then, or the regions serve deleted documents until the load.
 
-Both commands need the role `admin`. After [a lost majority](../../docs/recovery.md#overrides) or rolled-back disks, any backup of the cluster will do. A new
+Both commands need the role `admin`. After [a lost majority](../../docs/recovery.md#overrides) or rolled-back disks, any backup of the cluster will do while the relays' logs reach back to the loss. A new
 one of the recovered home is best, because `export` then knows every id that home has. If the file lacks the definitions at the last shared position, as after an export while such a home was down, `load` changes no alias or setting, names the differences, and exits with 1.
 
 `export` finds the last position that the region's history shares with the backup and, if it answers, with home. The file has each
@@ -85,9 +85,9 @@ NDJSON and bulks cannot hold a line break between a source's JSON tokens, so tha
 | It was deleted and created again | Replaces the restored index. It fails if the recovered home has saved a write or a delete in that. |
 | Its aliases, `allow_recreate`, `skip_writes_to_deleted`, `deleted_retention` or `number_of_replicas` changed | Changes them after the rows. It fails rather than take an alias from an index that the recovered home has written to. If the recovered home has changed one, even back to its earlier value, it keeps that, names it, and exits with 1. |
 | Its layout changed in any region | During the hold, [copies the definition](../catalog-recovery.md) first. After the hold or a re-seed, or if home has changed it too, loads the rows and exits with 1: [rebuild](../../docs/rebuilds.md) it with the first line's definition, and load again. |
-| It was deleted | Nothing, since it has no export. Delete it again. |
+| It was deleted | During the hold, the load of any index repeats that. It fails without a change if the retained index has later writes, unless it has `--allow-missing-writes`. |
 | It was [restored](../../docs/backup.md#deleted-indexes), and the backup has it as deleted or under another name | Fails without a change. Restore it under the exported name, add its aliases, and load again. |
-| A document was written at the recovered home | Keeps that write, rejects the row by line, and exits with 1. An exported delete wins instead, unless the index has `allow_recreate`, under which the write may be a relisting. |
+| A document was written at the recovered home | [Merges the row](../merging-two-homes.md) if it has the backup and the loaded exports. Otherwise it keeps that write, rejects the row by line, and exits with 1. An exported delete wins instead, unless the index has `allow_recreate`, under which the write may be a relisting. |
 
 A region's only tombstones are in its relays' logs. If [their retention](../../docs/configuration.md) does not reach back to the last position
 that home shares, `export` fails. With `--allow-missing-deletes` it looks up every id of the backup instead. Such a delete gets home's version plus one, and an id that was both created and
@@ -148,6 +148,7 @@ is no member after the re-seed, and its gateway may answer 503: add it again wit
 | `GET /_history/{relay}/indexes?at=N` | For `export`: the indexes at a position of that log |
 | `POST /_history/catalog/_recover`, `POST /_history/catalog/_compare` | For `recover` and `load`, with a `CatalogTransition`: repeats the lost changes of the catalog; names those that home lacks |
 | `GET /_history/changes?index_id=N&after=N&cursor=N` | For `load`: the earliest write or delete after a position, in the next part of the index |
+| `POST /_history/documents?index_id=N` | For `load`: the stored documents and tombstones of up to 16 `ids` |
 | `DELETE /{index}?if_max_seq_no=N`, `POST /_aliases?if_max_seq_no=N` | For `load`: 409 if an index that is deleted, or loses an alias, may have a write above N that is no row of an export |
 | `"_external_version": "10:earlier_put"` in a bulk action | For `load`, with `external_gte`: the row's [last external version](../../docs/writes.md#external-versions). `version` is then its `_version`. |
 | `"allow_recreate": true` in a bulk action | For `load`: the item may start a deleted id again, whatever the index's setting. With `if_max_seq_no`, it passes the write hold. It needs the role `admin`. |

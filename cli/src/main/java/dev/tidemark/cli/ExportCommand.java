@@ -97,7 +97,8 @@ final class ExportCommand implements Callable<Integer> {
                         outputFile,
                         output -> export.writeRows(
                                 output,
-                                new AcceptedLoss(allowsMissingDeletes, allowsMissingWrites, allowsMissingWrites)),
+                                new AcceptedLoss(allowsMissingDeletes, allowsMissingWrites, allowsMissingWrites),
+                                export.fetchUnexportedChanges()),
                         messages);
             }
         }

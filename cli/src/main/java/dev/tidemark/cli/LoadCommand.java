@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.home.backup.Backup;
 import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.tools.LiveDisplay;
 import dev.tidemark.tools.client.BulkWriter;
@@ -9,6 +10,7 @@ import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.export.ConflictMerger;
 import dev.tidemark.tools.export.ExportTarget;
 import dev.tidemark.tools.load.DocumentReader;
 import dev.tidemark.tools.load.DocumentReader.Document;
@@ -26,6 +28,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -78,8 +81,24 @@ final class LoadCommand implements Callable<Integer> {
 
     @Option(
             names = "--allow-missing-writes",
-            description = "Loads an export although a region holds later writes, or does not answer.")
+            description =
+                    "Loads an export although a region or a deleted index holds other writes, or a region does not answer.")
     boolean allowsMissingWrites;
+
+    @Option(
+            names = "--backup",
+            paramLabel = "DIR",
+            description = "For merging an export: the backup from which home was restored (default: that of recover).")
+    @Nullable
+    Path backupDirectory;
+
+    @Option(
+            names = "--exports",
+            paramLabel = "DIR",
+            description =
+                    "For merging an export: the exports that home loaded after that restore (default: those of recover).")
+    @Nullable
+    Path exportDirectory;
 
     @Option(names = "--dry-run", description = "Prints the documents as NDJSON, and writes nothing.")
     boolean dryRun;
@@ -240,6 +259,9 @@ final class LoadCommand implements Callable<Integer> {
             indexName = export.getIndexName();
             export.prepareIndex();
         }
+        ConflictMerger merger = export == null
+                ? null
+                : export.createMerger(backupDirectory, exportDirectory, Backup::openBackup, rejectionPrinter);
         DocumentUpload upload = new DocumentUpload(
                 new BulkWriter(target, RETRY_TIMEOUT),
                 indexName,
@@ -247,27 +269,36 @@ final class LoadCommand implements Callable<Integer> {
                 acceptsPriority(target, display) ? priority.name().toLowerCase(Locale.ROOT) : null,
                 export == null ? null : export.getReplaceableSeqNo(),
                 export != null && export.areDeletesFinal(),
+                merger == null ? null : merger::addRow,
                 rejectionPrinter);
+        Supplier<DocumentUpload.Totals> totals =
+                () -> merger == null ? upload.getTotals() : upload.getTotals().addTotals(merger.getTotals());
         long startNanos = System.nanoTime();
         try {
             upload.uploadAll(
                     reader,
-                    () -> display.updateLines(List.of(LiveDisplay.formatBar(file.getProgress()) + " "
-                            + formatTotals(upload.getTotals(), startNanos))));
+                    () -> display.updateLines(List.of(
+                            LiveDisplay.formatBar(file.getProgress()) + " " + formatTotals(totals.get(), startNanos))));
+            if (merger != null) {
+                merger.flushRows();
+            }
         } finally {
-            display.finishWith(List.of(formatTotals(upload.getTotals(), startNanos)));
+            display.finishWith(List.of(formatTotals(totals.get(), startNanos)));
         }
         if (export == null) {
             refreshIndex(target);
         } else {
+            if (totals.get().rejectedCount() > 0) {
+                export.findMergeAdvice().ifPresent(display::printMessage);
+            }
             export.refreshIndex();
             export.finishIndex();
-            if (reportsLoad && upload.getTotals().rejectedCount() == 0) {
+            if (reportsLoad && totals.get().rejectedCount() == 0) {
                 ReseedCommand.awaitDeferredReseed(
                         target, export.reportCompleteLoad(), spec.commandLine().getOut());
             }
         }
-        return upload.getTotals().rejectedCount();
+        return totals.get().rejectedCount();
     }
 
     /** A gateway of release 0.3.0 refuses the parameter, and may be a member until the cluster version is 0.4. */

@@ -1,6 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.protocol.home.CheckWriteHoldRequest;
@@ -80,14 +81,16 @@ final class RecoverCommand implements Callable<Integer> {
             Backup backup = Backup.openBackup(backupDirectory);
             String formerHome = backup.readCatalog().topology().homeRegion();
             SurvivingHistory survivor = awaitRegions(target, formerHome);
+            Path directory = Files.createDirectories(
+                    outputDirectory.resolve("exports-" + Instant.now().toEpochMilli()));
             if (survivor == null) {
                 getOutput().println("no reachable region holds a write that home lacks");
-                completeHold(target, ExportCoverage.createEmpty(formerHome, allowsMissingWrites));
+                completeHold(target, ExportCoverage.createEmpty(formerHome, allowsMissingWrites), directory);
                 return ExitCode.OK;
             }
             RecoveryPlan plan = RecoveryPlan.fetchPlan(survivor, backup.readCatalog());
-            recoverIndexes(survivor, plan, backup);
-            completeHold(target, survivor.createCoverage(formerHome, allowsMissingWrites));
+            recoverIndexes(survivor, plan, backup, directory);
+            completeHold(target, survivor.createCoverage(formerHome, allowsMissingWrites), directory);
             List<String> steps = plan.listManualSteps();
             if (!steps.isEmpty()) {
                 throw new IllegalStateException(
@@ -97,8 +100,13 @@ final class RecoverCommand implements Callable<Integer> {
         }
     }
 
-    private void completeHold(RestTarget target, ExportCoverage coverage) throws IOException, InterruptedException {
-        ResumeWritesCommand.reportRelease(target, new WriteHoldClient(target).completeHold(coverage), getOutput());
+    private void completeHold(RestTarget target, ExportCoverage coverage, Path exportDirectory)
+            throws IOException, InterruptedException {
+        var directories = new CompletedRecovery.Directories(
+                backupDirectory.toRealPath().toString(),
+                exportDirectory.toRealPath().toString());
+        ResumeWritesCommand.reportRelease(
+                target, new WriteHoldClient(target).completeHold(coverage.withDirectories(directories)), getOutput());
     }
 
     private static void requireWriteHold(RestTarget target) throws IOException, InterruptedException {
@@ -118,10 +126,8 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     /** Changes nothing before every export is on disk. The end of the write hold begins the re-seed. */
-    private void recoverIndexes(SurvivingHistory survivor, RecoveryPlan plan, Backup backup)
+    private void recoverIndexes(SurvivingHistory survivor, RecoveryPlan plan, Backup backup, Path directory)
             throws IOException, InterruptedException {
-        Path directory = Files.createDirectories(
-                outputDirectory.resolve("exports-" + Instant.now().toEpochMilli()));
         List<IndexMetadata> stagedIndexes = plan.listStagedIndexes();
         exportIndexes(survivor, plan.survivor().indexes(), backup, directory);
         exportIndexes(survivor.withCatalog(plan.createStagedCatalog()), stagedIndexes, backup, directory);
@@ -152,7 +158,8 @@ final class RecoverCommand implements Callable<Integer> {
             IndexExport export = new IndexExport(survivor, backup, index.name(), getOutput()::println);
             ExportCommand.writeFile(
                     resolveFile(directory, index),
-                    file -> export.writeRows(file, new AcceptedLoss(allowsMissingDeletes, allowsMissingWrites, false)),
+                    file -> export.writeRows(
+                            file, new AcceptedLoss(allowsMissingDeletes, allowsMissingWrites, false), null),
                     getOutput());
         }
     }

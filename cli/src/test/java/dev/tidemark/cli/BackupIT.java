@@ -4,6 +4,7 @@ import static dev.tidemark.cli.TestCluster.HOME;
 import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.rig.local.LocalCluster;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Loses home's log in several ways, on one cluster, and follows the documented procedure after each. */
 class BackupIT {
@@ -161,8 +165,13 @@ class BackupIT {
         String restorePath = createDeletedIndex("revived");
         cluster.createIndex("former", ONE_SHARD);
         cluster.execute(HOME, "PUT", "/former/_alias/feed", "");
+        String purgePath = createDeletedIndex("erased").replace("/_restore", "");
+        cluster.execute(HOME, "PUT", "/dropped", ONE_SHARD);
         Path backup = processes.getDirectory().resolve("held-backup-" + reseedsBeforeLastLoad);
         runCommand(0, "backup", "--url", getUrl(), "--to", backup);
+        cluster.execute(HOME, "DELETE", purgePath, "");
+        cluster.execute(HOME, "PUT", "/dropped/_doc/added", "{}");
+        deleteIndex("dropped");
         cluster.execute(HOME, "DELETE", "/offers/_doc/sold", "");
         cluster.execute(HOME, "POST", restorePath, "");
         cluster.execute(HOME, "DELETE", "/revived/_doc/sold", "");
@@ -188,6 +197,12 @@ class BackupIT {
         runCommand(0, "reseed", "--url", getUrl(), "--discard-region-data");
         assertThat(readView(REMOTE, "offers").seqNosById()).isEmpty();
 
+        assertThat(loadExport(1, "offers")).contains("[dropped] were written after the backup");
+        Path offersFile = processes.getDirectory().resolve("offers.ndjson");
+        runCommand(0, "load", "--url", getUrl(), "--index=offers", "--allow-missing-writes", offersFile);
+        assertThat(send(HOME, "DELETE", "/dropped", "").status()).isEqualTo(404);
+        assertThat(send(HOME, "DELETE", purgePath, "").status()).isEqualTo(404);
+
         assertThat(loadExport(1, "revived")).contains("GET /_deleted_indices");
         cluster.execute(HOME, "POST", restorePath, "");
         loadExport(0, "revived");
@@ -203,6 +218,10 @@ class BackupIT {
         Files.writeString(corruptFile, Files.readString(corruptFile.resolveSibling("successor.ndjson")) + "{\"_id\":");
         assertThat(runCommand(1, "load", "--url", getUrl(), "--index", "successor", corruptFile))
                 .contains("the export is incomplete");
+        Path invalidFile =
+                replaceRows(corruptFile.resolveSibling("successor.ndjson"), "{'_id':'','_version':1,'_source':{}}");
+        assertThat(runCommand(1, "load", "--url", getUrl(), "--index", "successor", invalidFile))
+                .contains("1 rejected");
         assertThat(runCommand(0, "status", "--url", getUrl())).contains("pending: [\"successor\"]");
         checkWritesHeld();
 
@@ -281,8 +300,13 @@ class BackupIT {
         cluster.createIndex("stock", ONE_SHARD);
         cluster.execute(HOME, "PUT", "/stock/_doc/sold", "{}");
         cluster.execute(HOME, "PUT", "/obsolete/_doc/sold", "{}");
+        cluster.createIndex("listings", "{\"mappings\": {\"_source\": {\"excludes\": \"cost\"}}}");
+        for (String id : List.of("saved", "edited", "counted", "repriced")) {
+            cluster.execute(HOME, "PUT", "/listings/_doc/" + id, "{\"price\":1,\"views\":0,\"cost\":1}");
+        }
         Path backup = processes.getDirectory().resolve("recovered-backup");
         runCommand(0, "backup", "--url", getUrl(), "--to", backup);
+        cluster.execute(HOME, "POST", "/listings/_update/edited", "{\"doc\": {\"price\": 2}}");
         cluster.execute(HOME, "DELETE", "/obsolete/_doc/sold", "");
         cluster.execute(HOME, "PUT", "/obsolete/_doc/added", "{}");
         String restorePath = deleteIndex("obsolete");
@@ -313,6 +337,83 @@ class BackupIT {
                 .containsPattern("exported 1 documents and 1 deletes.* in term [1-9]");
         runCommand(0, "load", "--url", getUrl(), "--index=stock", file);
         checkLiveCluster("stock", recovered);
+        checkMergedRows(lostNode);
+    }
+
+    /** Continues the recovered history with writes that its home might have confirmed while it was cut off. */
+    private static void checkMergedRows(Path lostNode) throws IOException {
+        Path file = lostNode.resolve("listings.ndjson");
+        runCommand(0, "export", "--url", getUrl(), "--index=listings", "--data-dir", lostNode, "--to", file);
+        for (String id : List.of("saved", "edited", "counted")) {
+            cluster.execute(HOME, "POST", "/listings/_update/" + id, "{\"doc\": {\"views\": 1}}");
+        }
+        cluster.execute(HOME, "POST", "/listings/_update/repriced", "{\"doc\": {\"price\": 5}}");
+        assertThat(runCommand(0, "load", "--url", getUrl(), "--index=listings", file))
+                .contains("0 rejected");
+        String row = "{'_id':'%s','_version':%d,'_external_version':'0:earlier_delete','_source':%s}";
+        Path lateFile = replaceRows(
+                findRecoveredExport("listings"),
+                row.formatted("saved", 2, "{'price':3,'views':0,'cost':1}"),
+                row.formatted("edited", 3, "{'price':1,'views':0,'cost':1}"),
+                row.formatted("counted", 2, "{'price':1,'views':1,'cost':1}"),
+                row.formatted("repriced", 2, "{'price':4,'views':0,'cost':2}"));
+
+        assertThat(runCommand(1, "load", "--url", getUrl(), "--index=listings", lateFile))
+                .contains(
+                        "line 4 rejected: document [counted] got the same numbers in [views]",
+                        "line 5 rejected: document [repriced] got the row's other changes, but has other values of [price]",
+                        "2 saved",
+                        "2 rejected");
+        Map<String, String> expected = new TreeMap<>(Map.of(
+                "saved", "{'price':3,'views':1,'cost':1}",
+                "edited", "{'price':1,'views':1,'cost':1}",
+                "counted", "{'price':1,'views':1,'cost':1}",
+                "repriced", "{'price':5,'views':0,'cost':2}"));
+        assertThat(readSources("listings")).isEqualTo(expected);
+
+        cluster.execute(HOME, "POST", "/listings/_update/saved", "{\"doc\": {\"price\": 1}}");
+        expected.put("saved", "{'price':1,'views':1,'cost':1}");
+        assertThat(runCommand(1, "load", "--url", getUrl(), "--index=listings", lateFile))
+                .contains("[saved] has other values of [price] at home, written after an earlier load");
+        assertThat(readSources("listings")).isEqualTo(expected);
+    }
+
+    private static Path findRecoveredExport(String index) throws IOException {
+        String fileName = "index-"
+                + Backup.openBackup(processes.getDirectory().resolve("recovered-backup"))
+                        .readCatalog()
+                        .getIndex(index)
+                        .id()
+                + ".ndjson";
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(processes.getDirectory(), "exports-*")) {
+            return directories.iterator().next().resolve(fileName);
+        }
+    }
+
+    /** Returns each whole source with single quotes, by id. */
+    private static Map<String, String> readSources(String index) throws IOException {
+        Map<String, String> sourcesById = new TreeMap<>();
+        cluster.execute(HOME, "POST", "/" + index + "/_search", "{\"_source\": {\"ignore_mapping\": true}}")
+                .requiredAt("/hits/hits")
+                .forEach(hit -> sourcesById.put(
+                        hit.required("_id").asString(),
+                        hit.required("_source").toString().replace('"', '\'')));
+        return sourcesById;
+    }
+
+    /** Returns a complete export that continues {@code file} with {@code rows}, which have single quotes, in place of its own. */
+    private static Path replaceRows(Path file, String... rows) throws IOException {
+        JsonNode header = Json.MAPPER.readTree(Files.readAllLines(file).getFirst());
+        ObjectNode properties = (ObjectNode) header.required("_export");
+        properties.put("watermark", properties.required("watermark").asLong() + rows.length);
+        String lines = header + "\n" + String.join("\n", rows).replace('\'', '"') + "\n";
+        CRC32C checksum = new CRC32C();
+        checksum.update(lines.getBytes(StandardCharsets.UTF_8));
+        return Files.writeString(
+                file.resolveSibling("replaced-" + file.getFileName()),
+                lines
+                        + "{\"_export_end\":{\"rowCount\":%d,\"crc32c\":%d}}\n"
+                                .formatted(rows.length, checksum.getValue()));
     }
 
     @Test

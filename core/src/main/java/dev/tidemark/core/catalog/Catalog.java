@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param deletedIndexes those that can be restored, in the order of their deletion
  * @param knownLossSeqNo another history that ends before this position has had its write hold, or the operator has declined one
  * @param exactVersionsSeqNo where cluster version 0.5 began, or 0. An earlier write may have stored its {@code _version} as its external version.
+ * @param lastRecovery null unless the write hold of a restore has ended. Release 0.4.0 drops it.
  */
 public record Catalog(
         long seqNo,
@@ -34,7 +35,8 @@ public record Catalog(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WriteHold writeHold,
         List<DeletedIndex> deletedIndexes,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long knownLossSeqNo,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long exactVersionsSeqNo) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long exactVersionsSeqNo,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CompletedRecovery lastRecovery) {
     /** The version of the files that hold a catalog: the document store, Raft entries, the channel's segments and the register. */
     public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, ClusterVersion.LATEST.getFormatVersion());
 
@@ -47,7 +49,8 @@ public record Catalog(
     /** Returns a catalog of the latest cluster version that has no predecessor. A successor comes from the {@code with} methods, which keep the other components. */
     public static Catalog create(
             long seqNo, History history, Topology topology, List<IndexMetadata> indexes, Settings settings) {
-        return new Catalog(seqNo, history, topology, indexes, settings, ClusterVersion.LATEST, null, List.of(), 0, 0);
+        return new Catalog(
+                seqNo, history, topology, indexes, settings, ClusterVersion.LATEST, null, List.of(), 0, 0, null);
     }
 
     /** Returns the catalog before the first record. */
@@ -77,7 +80,8 @@ public record Catalog(
                 writeHold,
                 deletedIndexes,
                 knownLossSeqNo,
-                exactVersionsSeqNo);
+                exactVersionsSeqNo,
+                lastRecovery);
     }
 
     public Catalog withHistory(History newHistory) {
@@ -91,7 +95,8 @@ public record Catalog(
                 writeHold,
                 deletedIndexes,
                 knownLossSeqNo,
-                exactVersionsSeqNo);
+                exactVersionsSeqNo,
+                lastRecovery);
     }
 
     public Catalog withTopology(Topology newTopology) {
@@ -105,7 +110,8 @@ public record Catalog(
                 writeHold,
                 deletedIndexes,
                 knownLossSeqNo,
-                exactVersionsSeqNo);
+                exactVersionsSeqNo,
+                lastRecovery);
     }
 
     public Catalog withIndexes(List<IndexMetadata> newIndexes) {
@@ -119,7 +125,8 @@ public record Catalog(
                 writeHold,
                 deletedIndexes,
                 knownLossSeqNo,
-                exactVersionsSeqNo);
+                exactVersionsSeqNo,
+                lastRecovery);
     }
 
     public Catalog withSettings(Settings newSettings) {
@@ -133,7 +140,8 @@ public record Catalog(
                 writeHold,
                 deletedIndexes,
                 knownLossSeqNo,
-                exactVersionsSeqNo);
+                exactVersionsSeqNo,
+                lastRecovery);
     }
 
     public Catalog withWriteHold(@Nullable WriteHold newWriteHold) {
@@ -147,7 +155,8 @@ public record Catalog(
                 newWriteHold,
                 deletedIndexes,
                 knownLossSeqNo,
-                exactVersionsSeqNo);
+                exactVersionsSeqNo,
+                lastRecovery);
     }
 
     public Catalog withClusterVersion(ClusterVersion newClusterVersion) {
@@ -163,7 +172,8 @@ public record Catalog(
                 knownLossSeqNo,
                 !supports(ClusterVersion.V0_5) && newClusterVersion.isAtLeast(ClusterVersion.V0_5)
                         ? seqNo
-                        : exactVersionsSeqNo);
+                        : exactVersionsSeqNo,
+                lastRecovery);
     }
 
     public Catalog withDeletedIndexes(List<DeletedIndex> newDeletedIndexes) {
@@ -177,7 +187,8 @@ public record Catalog(
                 writeHold,
                 newDeletedIndexes,
                 knownLossSeqNo,
-                exactVersionsSeqNo);
+                exactVersionsSeqNo,
+                lastRecovery);
     }
 
     public Catalog withKnownLossSeqNo(long newKnownLossSeqNo) {
@@ -191,7 +202,23 @@ public record Catalog(
                 writeHold,
                 deletedIndexes,
                 newKnownLossSeqNo,
-                exactVersionsSeqNo);
+                exactVersionsSeqNo,
+                lastRecovery);
+    }
+
+    public Catalog withLastRecovery(CompletedRecovery newLastRecovery) {
+        return new Catalog(
+                seqNo,
+                history,
+                topology,
+                indexes,
+                settings,
+                clusterVersion,
+                writeHold,
+                deletedIndexes,
+                knownLossSeqNo,
+                exactVersionsSeqNo,
+                newLastRecovery);
     }
 
     /** Returns what a shard's stream carries: of the indexes, only those whose definition this record changes, without their generations. */

@@ -19,6 +19,12 @@ public record HashRange(long start, long end) {
         return Integer.toUnsignedLong(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0));
     }
 
+    /** Returns the smallest range that contains {@code id}. */
+    public static HashRange ofId(String id) {
+        long hash = hashId(id);
+        return new HashRange(hash, hash + 1);
+    }
+
     public static HashRange ofShard(int shardNumber, int shardCount) {
         return new HashRange(
                 Math.ceilDiv(shardNumber * HASH_COUNT, shardCount),

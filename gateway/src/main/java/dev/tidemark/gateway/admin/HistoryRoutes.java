@@ -1,10 +1,12 @@
 package dev.tidemark.gateway.admin;
 
+import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.channel.relay.CatalogLookup;
 import dev.tidemark.channel.relay.DeleteScan;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.History;
@@ -25,6 +27,7 @@ import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.PastIndexes;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.protocol.history.StoredDocuments;
 import dev.tidemark.protocol.home.CompareCatalogRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.RecoverCatalogRequest;
@@ -58,6 +61,8 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                         Access.ADMIN,
                         Set.of("index_id", "after", "cursor"),
                         this::scanChanges),
+                Route.of("POST /_history/documents", Access.ADMIN, Set.of("index_id"), this::readDocuments)
+                        .withBody(),
                 Route.of("GET /_history/{node}/indexes", Access.ADMIN, Set.of("at"), this::describePastIndexes),
                 Route.of(
                         "GET /_history/{node}/deletes",
@@ -198,6 +203,35 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                     body.put("cursor", endHash == HashRange.HASH_COUNT ? null : Long.toString(endHash));
                     return RestResponse.ofJson(200, body);
                 });
+    }
+
+    /** Reads the same store as {@link #scanChanges}. */
+    private CompletableFuture<RestResponse> readDocuments(RestRequest request) {
+        long indexId = request.getParameter("index_id", Long::parseLong, 0L);
+        JsonObjectReader body = new JsonObjectReader(request.parseBodyObject(), "body", "illegal_argument_exception");
+        List<String> ids = body.listStrings("ids");
+        body.rejectUnreadKeys();
+        if (ids.size() > StoredDocuments.MAX_ID_COUNT) {
+            throw ApiException.illegalArgument(
+                    "[ids] has " + ids.size() + " elements, over the limit of " + StoredDocuments.MAX_ID_COUNT);
+        }
+        return home.callIdempotent(request, new RefreshRequest()).thenCompose(position -> {
+            List<CompletableFuture<BackfillChunk>> chunks = ids.stream()
+                    .map(HashRange::ofId)
+                    .distinct()
+                    .map(range -> home.callIdempotent(
+                            request, new BackfillRequest(indexId, range, 0, position.seqNo(), CHANGE_PAGE_BYTES)))
+                    .toList();
+            return CompletableFuture.allOf(chunks.toArray(CompletableFuture[]::new))
+                    .thenApply(_ -> chunks.stream()
+                            .flatMap(chunk ->
+                                    RecordCodec.decodeRecords(chunk.join().payload()).stream())
+                            .map(DocumentRecord.class::cast)
+                            .filter(record -> ids.contains(record.id()))
+                            .toList())
+                    .thenApply(records -> RestResponse.ofJson(
+                            200, Json.MAPPER.writeValueAsBytes(StoredDocuments.fromRecords(records))));
+        });
     }
 
     private List<String> listRelays() {

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
@@ -91,6 +92,11 @@ public record Backup(Path directory, Manifest manifest) implements BackupContent
     @Override
     public void scanDocuments(long indexId, IOConsumer<List<DocumentRecord>> consumer) throws IOException {
         StoreCheckpoint.scanDocuments(directory.resolve(STORE_NAME), indexId, consumer);
+    }
+
+    @Override
+    public List<DocumentRecord> readDocuments(long indexId, Set<String> ids) throws IOException {
+        return StoreCheckpoint.readDocuments(directory.resolve(STORE_NAME), indexId, ids);
     }
 
     public long getByteCount() {

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
@@ -107,6 +108,11 @@ public record LogNodeContents(Path workDirectory, AppliedState state) implements
     @Override
     public void scanDocuments(long indexId, IOConsumer<List<DocumentRecord>> consumer) throws IOException {
         StoreCheckpoint.scanDocuments(workDirectory.resolve(CHECKPOINT_DIRECTORY), indexId, consumer);
+    }
+
+    @Override
+    public List<DocumentRecord> readDocuments(long indexId, Set<String> ids) throws IOException {
+        return StoreCheckpoint.readDocuments(workDirectory.resolve(CHECKPOINT_DIRECTORY), indexId, ids);
     }
 
     @Override

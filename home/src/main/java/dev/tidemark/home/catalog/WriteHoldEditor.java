@@ -2,7 +2,9 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions.HeldRange;
+import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.protocol.home.ExportCoverage;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +16,23 @@ public record WriteHoldEditor(CatalogEditor editor) {
         IndexNames.checkName(request.indexName());
         request.regionIndexNames().forEach(IndexNames::checkName);
         WriteHold hold = editor.catalog().writeHold();
-        return hold == null
-                ? editor.catalog()
-                : replaceHold(hold.discardOutdatedLoads(lostSeqNo)
-                        .recordLoad(
-                                request.indexName(),
-                                request.regionIndexNames(),
-                                request.sharedSeqNo(),
-                                Math.max(request.getCoverage().seqNo(), lostSeqNo)));
+        if (hold == null) {
+            return editor.catalog();
+        }
+        WriteHold current = hold.discardOutdatedLoads(lostSeqNo);
+        long exportSeqNo = request.getCoverage().seqNo();
+        WriteHold next = current.recordLoad(
+                request.indexName(),
+                request.regionIndexNames(),
+                request.sharedSeqNo(),
+                Math.max(exportSeqNo, lostSeqNo));
+        return next != null
+                ? replaceHold(next)
+                : endHold(
+                        current.loadedIndexNames().isEmpty()
+                                ? exportSeqNo
+                                : Math.min(exportSeqNo, current.loadedSeqNo()),
+                        null);
     }
 
     public Catalog setReseedDeferred(boolean deferred) {
@@ -30,22 +41,32 @@ public record WriteHoldEditor(CatalogEditor editor) {
     }
 
     public Catalog releaseHold() {
-        return replaceHold(null);
+        return endHold(0, null);
+    }
+
+    /** Ends the hold for a caller that has loaded every index through the end of {@code coverage}. */
+    public Catalog completeHold(ExportCoverage coverage) {
+        return endHold(coverage.seqNo(), coverage.directories());
     }
 
     private Catalog replaceHold(@Nullable WriteHold hold) {
         Catalog catalog = editor.catalog();
-        WriteHold previous = catalog.writeHold();
-        if (Objects.equals(hold, previous)) {
-            return catalog;
-        }
-        Catalog next = catalog.withSeqNo(editor.seqNo()).withWriteHold(hold);
-        if (hold != null || previous == null || previous.backupSeqNo() == 0) {
+        return Objects.equals(hold, catalog.writeHold())
+                ? catalog
+                : catalog.withSeqNo(editor.seqNo()).withWriteHold(hold);
+    }
+
+    private Catalog endHold(long exportSeqNo, CompletedRecovery.@Nullable Directories directories) {
+        WriteHold previous = editor.catalog().writeHold();
+        Catalog next = replaceHold(null);
+        if (previous == null || previous.backupSeqNo() == 0) {
             return next;
         }
         HeldRange range = new HeldRange(previous.backupSeqNo(), editor.seqNo());
-        return next.withIndexes(next.indexes().stream()
-                .map(index -> index.withChanges(index.changes().withHeldRange(range)))
-                .toList());
+        return next.withLastRecovery(
+                        new CompletedRecovery(previous.backupSeqNo(), exportSeqNo, editor.seqNo(), directories))
+                .withIndexes(next.indexes().stream()
+                        .map(index -> index.withChanges(index.changes().withHeldRange(range)))
+                        .toList());
     }
 }

@@ -50,7 +50,8 @@ final class RegionEvidence {
         Catalog next = editor.recordLoad(request, lostSeqNo);
         if (proposer.getCatalog().writeHold() != null && !request.getCoverage().allowsMissingWrites()) {
             requireNoLostWrites(request.getCoverage());
-            if (next.writeHold() == null) {
+            // A later report would not make an index pending again whose export has a gap.
+            if (next.writeHold() == null || request.getCoverage().gapSeqNo() > 0) {
                 requireKnownRegions(request.getCoverage());
             }
         }
@@ -71,7 +72,7 @@ final class RegionEvidence {
                 requireKnownRegions(coverage);
             }
         }
-        return editor.releaseHold();
+        return editor.completeHold(coverage);
     }
 
     CheckWriteHoldRequest.Result checkRegions(ExportCoverage coverage) {
@@ -126,6 +127,12 @@ final class RegionEvidence {
                         .filter(position -> !coverage.containsPosition(position))
                         .forEach(position ->
                                 seqNosByRegion.merge(report.status().region(), position.seqNo(), Math::max));
+                long servedSeqNo = report.status().point().seqNo();
+                if (coverage.gapSeqNo() > 0
+                        && servedSeqNo > coverage.gapSeqNo()
+                        && !listLostPositions(report).isEmpty()) {
+                    seqNosByRegion.merge(report.status().region(), servedSeqNo, Math::max);
+                }
             }
         }
         return seqNosByRegion;

@@ -6,7 +6,9 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.apache.lucene.util.IOConsumer;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -50,6 +52,26 @@ public final class StoreCheckpoint {
         } catch (RocksDBException e) {
             throw new IOException("corrupt checkpoint " + directory + ": " + e.getMessage(), e);
         }
+    }
+
+    /** Returns the documents and tombstones of {@code ids} in {@code directory}. */
+    public static List<DocumentRecord> readDocuments(Path directory, long indexId, Set<String> ids) throws IOException {
+        List<DocumentRecord> records = new ArrayList<>();
+        try (StoreOptions options = new StoreOptions(MEMORY_BYTES, () -> {});
+                Database database = new Database(directory, options, true)) {
+            for (String id : ids) {
+                database
+                        .scanRange(new BackfillRequest(indexId, HashRange.ofId(id), 0, 0, SCAN_BYTES), 0)
+                        .orElseThrow()
+                        .records()
+                        .stream()
+                        .filter(record -> record.id().equals(id))
+                        .forEach(records::add);
+            }
+        } catch (RocksDBException e) {
+            throw new IOException("corrupt checkpoint " + directory + ": " + e.getMessage(), e);
+        }
+        return records;
     }
 
     public static AppliedState readState(Path directory) throws IOException {

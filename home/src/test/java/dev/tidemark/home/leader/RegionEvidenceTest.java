@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.record.Tick;
@@ -31,6 +33,7 @@ class RegionEvidenceTest {
     private final SimulatedHome home = new SimulatedHome(1, Map.of());
     private History lostHistory = History.EMPTY;
     private long backupSeqNo;
+    private long servedSeqNo;
 
     @BeforeEach
     void restoreHome() {
@@ -146,6 +149,31 @@ class RegionEvidenceTest {
                 .isNull();
     }
 
+    @Test
+    void refusesAnExportWithAGapThatARegionServes() {
+        ExportCoverage coverage = createCoverage(EXPORT_SEQ_NO).withGapSeqNo(EXPORT_SEQ_NO - 100);
+        assertUnknown("[eu]", () -> recordLoad("items", coverage, "items", "orders"));
+        servedSeqNo = EXPORT_SEQ_NO - 1;
+        reportLostWrites(EXPORT_SEQ_NO, "eu-1", "eu-2");
+
+        assertRefuted("[eu]", () -> recordLoad("items", coverage, "items"));
+        assertThat(recordLoad("items", coverage.withGapSeqNo(servedSeqNo), "items"))
+                .isNull();
+    }
+
+    @Test
+    void recordsWhatTheRecoveryHasLoaded() {
+        reportLostWrites(EXPORT_SEQ_NO, "eu-1", "eu-2");
+        var directories = new CompletedRecovery.Directories("/backup", "/exports");
+
+        Catalog catalog = home.call(new CompleteWriteHoldRequest(
+                        createCoverage(EXPORT_SEQ_NO).withDirectories(directories)))
+                .catalog();
+
+        assertThat(catalog.lastRecovery())
+                .isEqualTo(new CompletedRecovery(backupSeqNo, EXPORT_SEQ_NO, catalog.seqNo(), directories));
+    }
+
     private ExportCoverage createCoverage(long seqNo) {
         return new ExportCoverage(lostHistory.epochs(), seqNo, null, "us", null, false);
     }
@@ -172,7 +200,8 @@ class RegionEvidenceTest {
     private void sendReport(String relay, History.Position logEnd, boolean historyMismatch) {
         LinkStatus link = new LinkStatus(null, "us", List.of(), logEnd.seqNo(), 0, 0, 0, historyMismatch);
         String region = relay.substring(0, relay.indexOf('-'));
-        var status = new RegionStatus(region, relay, Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
+        var status =
+                new RegionStatus(region, relay, new Tick(servedSeqNo, 0, 0), null, Map.of(), link, Map.of(), List.of());
         home.call(new RegionReport(status, 0, List.of(), Map.of(), 0, List.of(logEnd), false));
     }
 

@@ -1,5 +1,8 @@
 package dev.tidemark.protocol.home;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.LostHistories;
 import java.util.List;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param formerHome the backup's home, which need not report unless it is still home
  * @param gatewayRegion the region through which the request arrives; home's topology may lack it
  * @param allowsMissingWrites whether the operator accepts the loss of the writes that only a region holds
+ * @param gapSeqNo if positive, the export lacks some writes after this position, which a region with a later read point serves
+ * @param directories where {@code recover} has the backup and the exports, or null
  */
 public record ExportCoverage(
         List<History.Epoch> epochs,
@@ -22,11 +27,23 @@ public record ExportCoverage(
         @Nullable Map<String, List<String>> votingRelaysByRegion,
         @Nullable String formerHome,
         @Nullable String gatewayRegion,
-        boolean allowsMissingWrites) {
+        boolean allowsMissingWrites,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long gapSeqNo,
+        CompletedRecovery.@Nullable Directories directories) {
     public static final ExportCoverage NONE = createEmpty(null, false);
 
     public ExportCoverage {
         Objects.requireNonNull(epochs, "[epochs] is required");
+    }
+
+    public ExportCoverage(
+            List<History.Epoch> epochs,
+            long seqNo,
+            @Nullable Map<String, List<String>> votingRelaysByRegion,
+            @Nullable String formerHome,
+            @Nullable String gatewayRegion,
+            boolean allowsMissingWrites) {
+        this(epochs, seqNo, votingRelaysByRegion, formerHome, gatewayRegion, allowsMissingWrites, 0, null);
     }
 
     public static ExportCoverage createEmpty(@Nullable String formerHome, boolean allowsMissingWrites) {
@@ -34,7 +51,32 @@ public record ExportCoverage(
     }
 
     public ExportCoverage withGatewayRegion(String region) {
-        return new ExportCoverage(epochs, seqNo, votingRelaysByRegion, formerHome, region, allowsMissingWrites);
+        return new ExportCoverage(
+                epochs, seqNo, votingRelaysByRegion, formerHome, region, allowsMissingWrites, gapSeqNo, directories);
+    }
+
+    public ExportCoverage withGapSeqNo(long newGapSeqNo) {
+        return new ExportCoverage(
+                epochs,
+                seqNo,
+                votingRelaysByRegion,
+                formerHome,
+                gatewayRegion,
+                allowsMissingWrites,
+                newGapSeqNo,
+                directories);
+    }
+
+    public ExportCoverage withDirectories(CompletedRecovery.Directories newDirectories) {
+        return new ExportCoverage(
+                epochs,
+                seqNo,
+                votingRelaysByRegion,
+                formerHome,
+                gatewayRegion,
+                allowsMissingWrites,
+                gapSeqNo,
+                newDirectories);
     }
 
     /** A re-seed in the export's history supersedes every earlier position. One from a relay of release 0.4.0 has no epoch. */

@@ -16,8 +16,9 @@ import tools.jackson.databind.JsonNode;
  * @param status the HTTP status, {@link #NOT_SENT} or {@link #NO_RESPONSE}
  * @param seqNo -1 if the write changed nothing or its outcome is unknown
  * @param error empty for a write that succeeded
+ * @param noopSeqNo for a no-op, the position of the state that it left unchanged; otherwise -1
  */
-public record WriteResult(int status, long seqNo, long version, String error) {
+public record WriteResult(int status, long seqNo, long version, String error, long noopSeqNo) {
     public static final int NOT_SENT = -1;
     public static final int NO_RESPONSE = -2;
 
@@ -29,6 +30,10 @@ public record WriteResult(int status, long seqNo, long version, String error) {
             @Nullable JsonNode error) {}
 
     private record Bulk(@Nullable List<Map<String, Item>> items) {}
+
+    public WriteResult(int status, long seqNo, long version, String error) {
+        this(status, seqNo, version, error, -1);
+    }
 
     public boolean isSaved() {
         return seqNo >= 0;
@@ -79,10 +84,12 @@ public record WriteResult(int status, long seqNo, long version, String error) {
 
     private static WriteResult toResult(Item item, int defaultStatus) {
         // A no-op repeats the _seq_no of an earlier write.
+        boolean isNoop = "noop".equals(item.result());
         return new WriteResult(
                 item.status() == null ? defaultStatus : item.status(),
-                item.seqNo() == null || "noop".equals(item.result()) ? -1 : item.seqNo(),
+                item.seqNo() == null || isNoop ? -1 : item.seqNo(),
                 item.version() == null ? 0 : item.version(),
-                item.error() == null ? "" : RestResponse.describeError(item.error()));
+                item.error() == null ? "" : RestResponse.describeError(item.error()),
+                item.seqNo() != null && isNoop ? item.seqNo() : -1);
     }
 }

@@ -28,6 +28,9 @@ import tools.jackson.databind.JsonNode;
  * @param catalog that at {@code watermark}, without the other indexes; null from release 0.4.0
  * @param formerHome the backup's home, or the log node's; null from release 0.4.0
  * @param baseCatalog the same at {@code baseSeqNo}, if it is known
+ * @param gapSeqNo the region's read point, if the rows lack some writes after it; otherwise 0
+ * @param lastMissingSeqNo the position through which the deletes were derived from the ids of the backup, or 0
+ * @param unexportedChanges null unless {@code export} has written the file from a region
  */
 public record ExportHeader(
         int formatVersion,
@@ -47,7 +50,10 @@ public record ExportHeader(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long term,
         @Nullable String formerHome,
         @Nullable EncodedCatalog catalog,
-        @Nullable EncodedCatalog baseCatalog) {
+        @Nullable EncodedCatalog baseCatalog,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long gapSeqNo,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long lastMissingSeqNo,
+        @Nullable UnexportedChanges unexportedChanges) {
     /** The only property of the line. */
     public static final String PROPERTY_NAME = "_export";
 
@@ -67,7 +73,42 @@ public record ExportHeader(
     ExportCoverage createCoverage(boolean allowsMissingWrites) {
         Map<String, List<String>> relaysByRegion =
                 catalog == null ? null : catalog.decodeCatalog().topology().collectVotingRelays();
-        return new ExportCoverage(epochs, watermark, relaysByRegion, formerHome, null, allowsMissingWrites);
+        return new ExportCoverage(epochs, watermark, relaysByRegion, formerHome, null, allowsMissingWrites)
+                .withGapSeqNo(gapSeqNo);
+    }
+
+    /** Fails if home, which has this history through {@code sharedSeqNo}, may have documents whose deletes the backup could not show. */
+    void checkDerivedDeletes(long sharedSeqNo) throws IOException {
+        if (afterSeqNo < sharedSeqNo && sharedSeqNo < lastMissingSeqNo && index.id() <= sharedSeqNo) {
+            throw new IOException(
+                    "the export's backup ends at seq_no " + afterSeqNo + ", but home has documents through seq_no "
+                            + sharedSeqNo
+                            + ", whose deletes have left the relays' logs; pass the backup from which home was restored,"
+                            + " or a new backup of home, as the --backup of 'recover' or 'export'");
+        }
+    }
+
+    ExportHeader withOmissions(
+            long newGapSeqNo, long newLastMissingSeqNo, @Nullable UnexportedChanges newUnexportedChanges) {
+        return new ExportHeader(
+                formatVersion,
+                afterSeqNo,
+                watermark,
+                epochs,
+                index,
+                baseSeqNo,
+                baseIndex,
+                regionAliases,
+                baseIndexNamesByAlias,
+                regionIndexNames,
+                fromLogNode,
+                term,
+                formerHome,
+                catalog,
+                baseCatalog,
+                newGapSeqNo,
+                newLastMissingSeqNo,
+                newUnexportedChanges);
     }
 
     /** Returns the lost changes of the index's layouts, or null if the file lacks them. {@link ExportTarget} moves the aliases after the rows. */

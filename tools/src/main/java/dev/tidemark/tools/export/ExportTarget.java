@@ -4,10 +4,12 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.LostHistories;
+import dev.tidemark.protocol.history.BackupContents;
 import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
@@ -15,7 +17,10 @@ import dev.tidemark.protocol.home.RebuildOptions;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.load.Row;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -26,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -57,6 +63,8 @@ public final class ExportTarget {
     /** Null through a gateway of release 0.4.0. */
     private @Nullable Catalog homeCatalog;
 
+    private List<String> unexportedDifferences = List.of();
+    private @Nullable String mergeFailure;
     private long homeSeqNo;
     private boolean createdIndex;
 
@@ -91,6 +99,7 @@ public final class ExportTarget {
                     + "; restore the backup that the export was given");
         }
         if (!allowsMissingWrites) {
+            header.checkDerivedDeletes(sharedSeqNo);
             checkExportIsCurrent();
         }
     }
@@ -206,7 +215,7 @@ public final class ExportTarget {
     public boolean areDeletesFinal() {
         return forbidsRecreation(exported)
                 && findHomeIndex()
-                        .filter(index -> index.id() == exported.id() && forbidsRecreation(index))
+                        .filter(index -> isExportedIndex(index) && forbidsRecreation(index))
                         .filter(index -> homeChangesByIndexId
                                         .getOrDefault(index.id(), ChangePositions.NONE)
                                         .getSettingSeqNo("allow_recreate")
@@ -216,6 +225,95 @@ public final class ExportTarget {
 
     private static boolean forbidsRecreation(ServedIndex index) {
         return index.settings().path("allow_recreate").asString("false").equals("false");
+    }
+
+    /** Returns the recovery that has loaded an earlier part of the export's history, if home knows it. */
+    private Optional<CompletedRecovery> findRecovery() {
+        return Optional.ofNullable(homeCatalog)
+                .map(Catalog::lastRecovery)
+                .filter(recovery -> recovery.backupSeqNo() == sharedSeqNo);
+    }
+
+    /** Returns whether home has had the index, even if it has purged it since. */
+    private boolean wasIndexRecovered() {
+        return exported.id()
+                <= findRecovery().map(CompletedRecovery::exportSeqNo).orElse(0L);
+    }
+
+    /** A client may create an index during the hold, which then gets the rows of the lost index of that name. */
+    private boolean isRecoveredUnderNewId(ServedIndex index) {
+        return index.id() > sharedSeqNo
+                && !index.isRestoredAfter(sharedSeqNo)
+                && findRecovery()
+                        .filter(recovery -> recovery.exportSeqNo() > 0 && index.id() <= recovery.endSeqNo())
+                        .isPresent();
+    }
+
+    private boolean isExportedIndex(ServedIndex index) {
+        return index.id() == exported.id() || (wasIndexRecovered() && isRecoveredUnderNewId(index));
+    }
+
+    /**
+     * Returns the merger of the rows whose documents home has written too, or null if their common states are not known. The directories
+     * replace those that {@code recover} has recorded. Call it before the first row is sent.
+     */
+    public @Nullable ConflictMerger createMerger(
+            @Nullable Path backupDirectory,
+            @Nullable Path exportDirectory,
+            IOFunction<Path, BackupContents> backupOpener,
+            Consumer<Row.Rejected> rejectionConsumer)
+            throws IOException {
+        boolean hasOptions = backupDirectory != null || exportDirectory != null;
+        ServedIndex index = findHomeIndex().orElse(null);
+        if (homeCatalog == null
+                || homeCatalog.writeHold() != null
+                || createdIndex
+                || index == null
+                || (!hasOptions && findRecovery().isEmpty())) {
+            return null;
+        }
+        try {
+            Optional<CompletedRecovery.Directories> recorded = findRecovery().map(CompletedRecovery::directories);
+            MergeBase base = new MergeBase(
+                    backupOpener.apply(
+                            selectDirectory(backupDirectory, recorded.map(CompletedRecovery.Directories::backup))),
+                    selectDirectory(exportDirectory, recorded.map(CompletedRecovery.Directories::exports)),
+                    header,
+                    sharedSeqNo,
+                    findRecovery().map(CompletedRecovery::exportSeqNo).orElse(0L));
+            return new ConflictMerger(
+                    gateway,
+                    index.name(),
+                    index.id(),
+                    base,
+                    base.recordLoadStart(homeSeqNo),
+                    areDeletesFinal(),
+                    rejectionConsumer);
+        } catch (IOException e) {
+            if (hasOptions) {
+                throw e;
+            }
+            mergeFailure = e.getMessage();
+            return null;
+        }
+    }
+
+    /** Returns how to merge the rows that were rejected because {@link #createMerger} lacked its files. */
+    public Optional<String> findMergeAdvice() {
+        return Optional.ofNullable(mergeFailure)
+                .map(reason -> "no row was merged with a later write, because " + reason
+                        + "; to merge them, load again with --backup and --exports");
+    }
+
+    private static Path selectDirectory(@Nullable Path option, Optional<String> recorded) throws IOException {
+        Path directory = Optional.ofNullable(option)
+                .or(() -> recorded.map(Path::of))
+                .orElseThrow(() ->
+                        new IOException("home knows neither the backup's directory nor that of the loaded exports"));
+        if (!Files.isDirectory(directory)) {
+            throw new IOException(directory + " is not a directory");
+        }
+        return directory;
     }
 
     public String getIndexName() {
@@ -241,18 +339,46 @@ public final class ExportTarget {
     private boolean isPredecessor(ServedIndex index) {
         return index.id() <= sharedSeqNo
                 ? index.id() != exported.id()
-                : index.isRestoredAfter(sharedSeqNo) && index.id() < exported.id();
+                : (index.isRestoredAfter(sharedSeqNo) && index.id() < exported.id())
+                        || (isRecoveredUnderNewId(index) && !wasIndexRecovered());
+    }
+
+    /** Without a write hold, the operator has declined these changes, and clients may depend on home's state. */
+    private void repeatUnexportedChanges() throws IOException {
+        UnexportedChanges changes = header.unexportedChanges();
+        if (changes == null || homeCatalog == null || homeCatalog.writeHold() == null) {
+            return;
+        }
+        List<String> names = changes.listWrittenIndexNames(homeCatalog);
+        if (!names.isEmpty() && !allowsMissingWrites) {
+            throw new IOException(
+                    "the indexes " + names + " were written after the backup and then deleted, and no export has those"
+                            + " writes; run 'recover', or accept that their retained copies lack them with --allow-missing-writes");
+        }
+        CatalogTransition transition = changes.createTransition(homeCatalog, sharedSeqNo);
+        CatalogClient client = new CatalogClient(gateway);
+        if (client.listDifferences(transition).isEmpty()) {
+            return;
+        }
+        client.recoverCatalog(transition);
+        log.accept("repeated the lost deletions of indexes and changes of cluster settings");
+        setHomeState(fetchCurrentHistory());
+        unexportedDifferences =
+                client.listDifferences(changes.createTransition(Objects.requireNonNull(homeCatalog), sharedSeqNo));
     }
 
     /** Creates or replaces the index, so that it accepts the rows. */
     public void prepareIndex() throws IOException {
+        repeatUnexportedChanges();
         ServedIndex existing = findHomeIndex().orElse(null);
         boolean isCopyDeleted = homeCatalog != null
                 && homeCatalog
                         .findDeletedIndex(exported.id())
                         .filter(deleted -> deleted.index().restoreSeqNo() > sharedSeqNo)
                         .isPresent();
-        if (isCopyDeleted || (exported.id() <= sharedSeqNo && (existing == null || existing.id() != exported.id()))) {
+        if (isCopyDeleted
+                || ((exported.id() <= sharedSeqNo || wasIndexRecovered())
+                        && (existing == null || !isExportedIndex(existing)))) {
             throw new IOException("index [" + exported.name()
                     + "] was deleted at home after the exported writes, or home has lost its restore;"
                     + " to load them, restore it under that name (see GET /_deleted_indices)");
@@ -400,6 +526,12 @@ public final class ExportTarget {
             throw new IOException("the rows are loaded, but in the exported region index [" + exported.name() + "] "
                     + String.join(", and ", conflicts)
                     + ". Home's state may be newer; if it is not, change it to [index] in the file's first line");
+        }
+        if (!unexportedDifferences.isEmpty()) {
+            throw new IOException(
+                    "the rows are loaded, but home still holds writes, because it differs from the lost history: "
+                            + String.join("; ", unexportedDifferences)
+                            + ". Repeat those changes and load again, or keep home's state with 'resume-writes --skip-exports'");
         }
     }
 

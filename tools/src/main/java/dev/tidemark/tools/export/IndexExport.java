@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -41,6 +42,7 @@ public final class IndexExport {
     private static final int HIT_DEPTH = 4;
     static final String RELAY_FAILURE_MESSAGE = "a relay failed while its log was read; export again";
 
+    private final SurvivingHistory survivor;
     private final RestTarget gateway;
     private final BackupContents backup;
     private final Consumer<String> log;
@@ -62,6 +64,7 @@ public final class IndexExport {
     /** Fails if the region holds nothing that home or the backup lacks. {@code log} receives what the file may lack. */
     public IndexExport(SurvivingHistory survivor, BackupContents backup, String indexName, Consumer<String> log)
             throws IOException {
+        this.survivor = survivor;
         gateway = survivor.gateway();
         this.backup = backup;
         this.log = log;
@@ -129,7 +132,25 @@ public final class IndexExport {
                 catalog == null ? null : ExportHeader.encodeWithOneIndex(catalog, index.id()),
                 base.map(PastIndexes::catalog)
                         .map(past -> ExportHeader.encodeWithOneIndex(past.decodeCatalog(), index.id()))
-                        .orElse(null));
+                        .orElse(null),
+                0,
+                0,
+                null);
+    }
+
+    /** Returns what only {@code recover} would otherwise repeat, or null through a gateway of release 0.4.0. */
+    public @Nullable UnexportedChanges fetchUnexportedChanges() throws IOException {
+        Catalog catalog = survivor.findCatalog();
+        if (catalog == null) {
+            return null;
+        }
+        Catalog base = RecoveryPlan.fetchBase(survivor, backup.readCatalog(), knownTombstonesSeqNo);
+        UnexportedChanges changes = UnexportedChanges.fetchChanges(survivor, base, catalog, knownTombstonesSeqNo);
+        List<String> names = changes.listWrittenIndexNames(base);
+        if (!names.isEmpty()) {
+            log.accept("the deleted indexes " + names + " have later writes, which only 'recover' copies");
+        }
+        return changes;
     }
 
     static ServedIndex selectIndex(List<ServedIndex> indexes, String name, String sourceDescription)
@@ -157,15 +178,25 @@ public final class IndexExport {
     }
 
     /** Returns a summary of the rows. Fails if they lack more than {@code accepted}. */
-    public String writeRows(Writer file, AcceptedLoss accepted) throws IOException {
-        ExportWriter output = new ExportWriter(file, header);
+    public String writeRows(Writer file, AcceptedLoss accepted, @Nullable UnexportedChanges unexportedChanges)
+            throws IOException {
         RelayDeletes logs = new RelayDeletes(gateway, region, header.index().id());
-        exportTail(logs, output, accepted);
-        long lastMissingSeqNo = logs.scanRecords(
-                Math.max(header.afterSeqNo(), header.index().id()),
-                readPointSeqNo,
-                false,
-                deletes -> exportDeletes(deletes, output));
+        long tailGapEndSeqNo = logs.scanRecords(
+                getTailAfterSeqNo(), region.watermark(), true, records -> records.forEach(tail::addRecord));
+        long deletesAfterSeqNo = Math.max(header.afterSeqNo(), header.index().id());
+        // The first line precedes the scan that exports the deletes.
+        long expectedMissingSeqNo =
+                accepted.tombstones() ? logs.scanRecords(deletesAfterSeqNo, readPointSeqNo, false, _ -> {}) : 0;
+        ExportWriter output = new ExportWriter(
+                file,
+                header.withOmissions(
+                        tailGapEndSeqNo > knownTombstonesSeqNo ? servedSeqNo : 0,
+                        expectedMissingSeqNo,
+                        unexportedChanges));
+        exportTail(logs, output, accepted, tailGapEndSeqNo);
+        long lastMissingSeqNo =
+                logs.scanRecords(deletesAfterSeqNo, readPointSeqNo, false, deletes -> exportDeletes(deletes, output));
+        header.withOmissions(0, lastMissingSeqNo, null).checkDerivedDeletes(knownTombstonesSeqNo);
         if (lastMissingSeqNo > 0) {
             String gap = "the relays' logs lack records through seq_no " + lastMissingSeqNo
                     + ", so an id that was both created and deleted"
@@ -186,12 +217,15 @@ public final class IndexExport {
         return output.writeTrailer();
     }
 
-    /** Exports the writes that no search shows. It scans twice, because a file must have only the last row of an id. */
-    private void exportTail(RelayDeletes logs, ExportWriter output, AcceptedLoss accepted) throws IOException {
+    private long getTailAfterSeqNo() {
+        return Math.max(header.afterSeqNo(), readPointSeqNo);
+    }
+
+    /** Exports the writes that no search shows. It scans them a second time, because a file must have only the last row of an id. */
+    private void exportTail(RelayDeletes logs, ExportWriter output, AcceptedLoss accepted, long lastMissingSeqNo)
+            throws IOException {
         boolean allowsGap = accepted.unservedWrites();
-        long afterSeqNo = Math.max(header.afterSeqNo(), readPointSeqNo);
-        long lastMissingSeqNo =
-                logs.scanRecords(afterSeqNo, region.watermark(), true, records -> records.forEach(tail::addRecord));
+        long afterSeqNo = getTailAfterSeqNo();
         IOConsumer<DocumentRecord> rowWriter = output::writeRecord;
         // The put of an updated document can precede afterSeqNo.
         long rescanAfterSeqNo = tail.listPendingUpdates().stream()

@@ -45,6 +45,9 @@ public final class LogNodeExport {
                 term,
                 catalog.topology().homeRegion(),
                 ExportHeader.encodeWithOneIndex(catalog, exported.id()),
+                null,
+                0,
+                0,
                 null);
     }
 

@@ -27,14 +27,22 @@ import java.util.stream.Stream;
  * @param home the catalog before the first step
  */
 public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sharedSeqNo) {
-    /** The backup's catalog stands in for a shared one that the relays' logs no longer have. */
     public static RecoveryPlan fetchPlan(SurvivingHistory history, Catalog backupCatalog) throws IOException {
         Catalog home = Objects.requireNonNull(
                         IndexExport.fetchHomeHistory(history.gateway()).catalog())
                 .decodeCatalog();
         long sharedSeqNo = LostHistories.findSharedWriteSeqNo(
                 new History(history.logEnd().epochs()), history.logEnd().watermark(), home.history());
-        Catalog base = history.fetchPastIndexes(sharedSeqNo)
+        return new RecoveryPlan(
+                fetchBase(history, backupCatalog, sharedSeqNo),
+                Objects.requireNonNull(history.findCatalog()),
+                home,
+                sharedSeqNo);
+    }
+
+    /** The backup's catalog stands in for a shared one that the relays' logs no longer have. */
+    static Catalog fetchBase(SurvivingHistory history, Catalog backupCatalog, long sharedSeqNo) throws IOException {
+        return history.fetchPastIndexes(sharedSeqNo)
                 .map(PastIndexes::catalog)
                 .map(EncodedCatalog::decodeCatalog)
                 .orElseGet(() -> backupCatalog
@@ -44,7 +52,6 @@ public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sh
                         .withDeletedIndexes(backupCatalog.deletedIndexes().stream()
                                 .filter(deleted -> deleted.index().id() <= sharedSeqNo)
                                 .toList()));
-        return new RecoveryPlan(base, Objects.requireNonNull(history.findCatalog()), home, sharedSeqNo);
     }
 
     /** Returns the retained indexes whose deletion home lacks, under their staging names. */
@@ -56,7 +63,7 @@ public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sh
                 .toList();
     }
 
-    private static boolean hasDeletion(Catalog catalog, DeletedIndex deletion) {
+    static boolean hasDeletion(Catalog catalog, DeletedIndex deletion) {
         return catalog.findDeletedIndex(deletion.index().id())
                 .filter(other -> other.deletedAtMillis() == deletion.deletedAtMillis())
                 .isPresent();

@@ -1,6 +1,7 @@
 package dev.tidemark.tools.load;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.tools.ParallelTasks;
 import dev.tidemark.tools.client.BulkWriter;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -52,15 +54,43 @@ public final class DocumentUpload {
     }
 
     /** {@code replacedCount} of the saved rows replaced a document or an earlier row with the same id. */
-    public record Totals(long savedCount, long replacedCount, long outdatedCount, long rejectedCount) {}
+    public record Totals(long savedCount, long replacedCount, long outdatedCount, long rejectedCount) {
+        public Totals addTotals(Totals other) {
+            return new Totals(
+                    savedCount + other.savedCount,
+                    replacedCount + other.replacedCount,
+                    outdatedCount + other.outdatedCount,
+                    rejectedCount + other.rejectedCount);
+        }
+    }
 
     /** An empty {@code source} deletes the document. */
-    private record Item(
+    public record Item(
             long lineNumber,
             String id,
             @Nullable Long version,
             @Nullable String externalVersion,
             byte[] source) {
+        public static Item fromDocument(Document document) {
+            return new Item(
+                    document.lineNumber(),
+                    document.id(),
+                    document.version(),
+                    document.externalVersion(),
+                    document.source().isNull() ? new byte[0] : Json.MAPPER.writeValueAsBytes(document.source()));
+        }
+
+        /** Returns the state that a row of an export describes, without a position or an index. */
+        public DocumentRecord toRecord() {
+            long rowVersion = Objects.requireNonNullElse(version, INITIAL_VERSION);
+            ExternalVersion external = externalVersion == null
+                    ? ExternalVersion.ofLastWrite(rowVersion)
+                    : ExternalVersion.parseText(externalVersion);
+            return source.length == 0
+                    ? new DocumentRecord.Delete(0, 0, id, rowVersion, external)
+                    : new DocumentRecord.Put(0, 0, id, rowVersion, external, source);
+        }
+
         Item toUnversionedDelete() {
             return new Item(lineNumber, id, null, null, new byte[0]);
         }
@@ -97,6 +127,7 @@ public final class DocumentUpload {
     private final Versioning versioning;
     private final @Nullable Long maxReplacedSeqNo;
     private final boolean deletesAreFinal;
+    private final @Nullable IOConsumer<Item> conflictConsumer;
     /** The highest position in a response so far. Every write that is saved from now on has a higher one. */
     private final AtomicLong knownSeqNo = new AtomicLong();
 
@@ -110,7 +141,8 @@ public final class DocumentUpload {
 
     /**
      * {@code rejectionConsumer} is called from several threads. With a {@code maxReplacedSeqNo}, a row is rejected if its
-     * document was written after that position, unless it is a delete and {@code deletesAreFinal}. Without a {@code priority}, the gateway chooses it.
+     * document was written after that position, unless it is a delete and {@code deletesAreFinal}. A {@code conflictConsumer} receives
+     * such rows instead, and they are not counted. Without a {@code priority}, the gateway chooses it.
      */
     public DocumentUpload(
             BulkWriter writer,
@@ -119,8 +151,10 @@ public final class DocumentUpload {
             @Nullable String priority,
             @Nullable Long maxReplacedSeqNo,
             boolean deletesAreFinal,
+            @Nullable IOConsumer<Item> conflictConsumer,
             Consumer<Row.Rejected> rejectionConsumer) {
         this.deletesAreFinal = deletesAreFinal;
+        this.conflictConsumer = conflictConsumer;
         this.maxReplacedSeqNo = maxReplacedSeqNo;
         this.writer = writer;
         this.versioning = versioning;
@@ -152,15 +186,7 @@ public final class DocumentUpload {
         for (Document document = reader.readDocument(this::rejectRow);
                 document != null;
                 document = reader.readDocument(this::rejectRow)) {
-            lanes.get(Math.floorMod(document.id().hashCode(), LANE_COUNT))
-                    .addItem(new Item(
-                            document.lineNumber(),
-                            document.id(),
-                            document.version(),
-                            document.externalVersion(),
-                            document.source().isNull()
-                                    ? new byte[0]
-                                    : Json.MAPPER.writeValueAsBytes(document.source())));
+            lanes.get(Math.floorMod(document.id().hashCode(), LANE_COUNT)).addItem(Item.fromDocument(document));
         }
         for (Lane lane : lanes) {
             lane.flushItems();
@@ -181,6 +207,8 @@ public final class DocumentUpload {
                     conflicts.add(item);
                 } else if (result.status() == 409 && isFinalDelete(item) && item.version() != null) {
                     conflicts.add(item.toUnversionedDelete());
+                } else if (conflictConsumer != null && isWrittenAgain(result, maybeRepeated)) {
+                    conflictConsumer.accept(item);
                 } else {
                     knownSeqNo.accumulateAndGet(result.seqNo(), Math::max);
                     countResult(item, result, maybeRepeated);
@@ -192,6 +220,12 @@ public final class DocumentUpload {
                 item.lineNumber(),
                 "another writer changed document [" + item.id() + "] before each of " + MAX_CONFLICT_ATTEMPTS
                         + " attempts")));
+    }
+
+    /** A later write can equal the row, as after one increment of a counter in each history. */
+    private boolean isWrittenAgain(WriteResult result, boolean maybeRepeated) {
+        return result.status() == 409
+                || (!maybeRepeated && maxReplacedSeqNo != null && result.noopSeqNo() > maxReplacedSeqNo);
     }
 
     private boolean isFinalDelete(Item item) {

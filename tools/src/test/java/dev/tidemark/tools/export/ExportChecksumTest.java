@@ -51,6 +51,9 @@ class ExportChecksumTest {
                 3L,
                 "us",
                 null,
+                null,
+                0,
+                0,
                 null);
         StringWriter output = new StringWriter();
         ExportWriter writer = new ExportWriter(output, header);

@@ -7,15 +7,18 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
+import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.protocol.home.CheckWriteHoldRequest;
 import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
 import java.io.IOException;
@@ -25,6 +28,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,11 +43,18 @@ class ExportTargetTest {
     private static final long BACKUP_SEQ_NO = 5;
     private static final long EXPORT_SEQ_NO = 10;
     private static final long HOME_SEQ_NO = 1_000;
+    private static final long RECOVERED_SEQ_NO = 7;
+    private static final long HOLD_END_SEQ_NO = 950;
+    private static final Catalog EMPTY_CATALOG = Catalog.createEmpty(new Topology(
+            "us", List.of(new NodeSpec("us-1", "us", List.of(Role.values()), "localhost", 0, 0, 0, Map.of()))));
     private static final ServedIndex INDEX = createIndex(1);
 
     private final RestClient client = new RestClient(1, Credentials.NONE);
     private final List<String> messages = new ArrayList<>();
     private HttpServer gateway;
+    private long afterSeqNo = BACKUP_SEQ_NO;
+    private long lastMissingSeqNo;
+    private @Nullable UnexportedChanges unexportedChanges;
 
     @BeforeEach
     void startGateway() throws IOException {
@@ -109,9 +120,78 @@ class ExportTargetTest {
     void refusesTheExportOfACopyThatHomeHasDeleted() throws IOException {
         long lostId = BACKUP_SEQ_NO + 1;
         var copy = new IndexMetadata(lostId, "items", List.of(), Map.of(), null).withRestore("items", 900);
-        var node = new NodeSpec("us-1", "us", List.of(Role.values()), "localhost", 0, 0, 0, Map.of());
-        Catalog catalog = Catalog.createEmpty(new Topology("us", List.of(node)))
-                .withDeletedIndexes(List.of(new DeletedIndex(copy, 1, 0, 1_000, 0)));
+        setHomeState(
+                EMPTY_CATALOG.withDeletedIndexes(List.of(new DeletedIndex(copy, 1, 0, 1_000, 0))), createIndex(950));
+
+        assertThatThrownBy(createTarget(createIndex(lostId), true)::prepareIndex)
+                .hasMessageContaining("was deleted at home");
+    }
+
+    @Test
+    void refusesTheExportOfARecoveredIndexThatHomeHasPurged() throws IOException {
+        setHomeState(createRecoveredCatalog(), createIndex(HOLD_END_SEQ_NO + 1));
+
+        assertThatThrownBy(createTarget(createIndex(RECOVERED_SEQ_NO), true)::prepareIndex)
+                .hasMessageContaining("was deleted at home");
+    }
+
+    @Test
+    void continuesAnIndexThatAClientCreatedDuringTheHold() throws IOException {
+        setHomeState(createRecoveredCatalog(), createIndex(HOLD_END_SEQ_NO - 1));
+
+        ExportTarget target = createTarget(createIndex(RECOVERED_SEQ_NO), true);
+        target.prepareIndex();
+
+        assertThat(target.areDeletesFinal()).isTrue();
+    }
+
+    @Test
+    void doesNotMergeASuccessorIntoAnIndexThatAClientCreatedDuringTheHold() throws IOException {
+        setHomeState(createRecoveredCatalog(), createIndex(HOLD_END_SEQ_NO - 1));
+        addRoute(
+                "/_history/changes",
+                200,
+                Json.MAPPER
+                        .createObjectNode()
+                        .put("id", "obsolete")
+                        .put("seq_no", HOLD_END_SEQ_NO)
+                        .putNull("cursor"));
+        addRoute("/items", 409, Map.of());
+
+        assertThatThrownBy(createTarget(createIndex(RECOVERED_SEQ_NO + 1), true)::prepareIndex)
+                .hasMessageContainingAll("[obsolete]", "the export replaces it");
+    }
+
+    @Test
+    void refusesToEndAHoldWithoutTheWritesOfADeletedIndex() throws IOException {
+        var orders = new IndexMetadata(2, "orders", List.of(), Map.of(), null);
+        Catalog base = EMPTY_CATALOG.withIndexes(List.of(orders));
+        Catalog survivor = EMPTY_CATALOG.withDeletedIndexes(List.of(new DeletedIndex(orders, 1, 0, 1_000, 0)));
+        unexportedChanges = new UnexportedChanges(
+                EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(survivor), List.of(orders.id()));
+        setHomeState(base.withWriteHold(WriteHold.createForBackup(base, BACKUP_SEQ_NO)), INDEX);
+        addRoute("/_write_hold/_check", 200, new CheckWriteHoldRequest.Result(List.of(), Map.of(), "us"));
+
+        assertThatThrownBy(createTarget(false)::prepareIndex)
+                .hasMessageContainingAll("[orders] were written after the backup", "'recover'");
+    }
+
+    @Test
+    void refusesDeletesThatWereDerivedFromAnOlderBackup() throws IOException {
+        reportLostHistory(EXPORT_SEQ_NO);
+        lastMissingSeqNo = BACKUP_SEQ_NO + 1;
+        createTarget(false);
+        afterSeqNo = BACKUP_SEQ_NO - 1;
+
+        assertThatThrownBy(() -> createTarget(false)).hasMessageContaining("the backup from which home was restored");
+    }
+
+    private static Catalog createRecoveredCatalog() {
+        return EMPTY_CATALOG.withLastRecovery(
+                new CompletedRecovery(BACKUP_SEQ_NO, RECOVERED_SEQ_NO, HOLD_END_SEQ_NO, null));
+    }
+
+    private void setHomeState(Catalog catalog, ServedIndex index) {
         var epochs = LOST_HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
         gateway.removeContext("/_history/home");
         addRoute(
@@ -124,12 +204,9 @@ class ExportTargetTest {
                         epochs,
                         List.of(),
                         List.of(),
-                        List.of(createIndex(950)),
+                        List.of(index),
                         Map.of(),
                         EncodedCatalog.encodeCatalog(catalog)));
-
-        assertThatThrownBy(createTarget(createIndex(lostId), true)::prepareIndex)
-                .hasMessageContaining("was deleted at home");
     }
 
     private static ServedIndex createIndex(long id) {
@@ -188,7 +265,7 @@ class ExportTargetTest {
     private ExportTarget createTarget(ServedIndex index, boolean allowsMissingWrites) throws IOException {
         var header = new ExportHeader(
                 ExportHeader.FORMAT_VERSION,
-                BACKUP_SEQ_NO,
+                afterSeqNo,
                 EXPORT_SEQ_NO,
                 LOST_HISTORY.epochs(),
                 index,
@@ -201,7 +278,10 @@ class ExportTargetTest {
                 null,
                 null,
                 null,
-                null);
+                null,
+                0,
+                lastMissingSeqNo,
+                unexportedChanges);
         URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
         return new ExportTarget(
                 client.openTarget(url), Json.MAPPER.valueToTree(header), "items", allowsMissingWrites, messages::add);

@@ -70,6 +70,7 @@ class IndexExportTest {
 
     private @Nullable History homeHistory;
     private boolean allowsMissingWrites;
+    private long logStartSeqNo = BACKUP_SEQ_NO;
     private long remoteWatermark = READ_POINT_SEQ_NO;
 
     @BeforeAll
@@ -165,6 +166,28 @@ class IndexExportTest {
 
         assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
                 .hasMessageContaining("region [us] serves");
+    }
+
+    @Test
+    void recordsAnAcceptedGapForTheLoad() throws IOException {
+        allowsMissingWrites = true;
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())).getFirst()).contains("'gapSeqNo':0");
+        tailPagesByRelay.put("eu-1", createTailPage(GAP_END_SEQ_NO, HEAD_SEQ_NO, "after-gap"));
+
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())).getFirst())
+                .contains("'gapSeqNo':" + READ_POINT_SEQ_NO);
+    }
+
+    @Test
+    void refusesToDeriveDeletesFromABackupThatIsOlderThanHome() throws IOException {
+        allowsMissingWrites = true;
+        logStartSeqNo = BACKUP_SEQ_NO + 4;
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())).getFirst())
+                .contains("'lastMissingSeqNo':" + logStartSeqNo);
+        homeHistory = HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 3);
+
+        assertThatThrownBy(() -> exportLines(createIndex(INDEX_ID, List.of())))
+                .hasMessageContaining("the backup from which home was restored");
     }
 
     @Test
@@ -298,7 +321,7 @@ class IndexExportTest {
                             new Backup(backupDirectory, manifest),
                             "items",
                             _ -> {})
-                    .writeRows(output, new AcceptedLoss(allowsMissingWrites, allowsMissingWrites, false));
+                    .writeRows(output, new AcceptedLoss(allowsMissingWrites, allowsMissingWrites, false), null);
             ExportChecksum.verifyLines(new BufferedReader(new StringReader(output.toString())));
             List<String> lines = output.toString().replace('"', '\'').lines().toList();
             return lines.subList(0, lines.size() - 1);
@@ -368,10 +391,10 @@ class IndexExportTest {
         };
     }
 
-    private static DeletePage createLogPage(String query, long indexId, boolean hasTail) {
+    private DeletePage createLogPage(String query, long indexId, boolean hasTail) {
         if (!query.contains("after=" + READ_POINT_SEQ_NO)) {
             return new DeletePage(
-                    HISTORY.epochs(), BACKUP_SEQ_NO, READ_POINT_SEQ_NO, HEAD_SEQ_NO, List.of(), List.of(), List.of());
+                    HISTORY.epochs(), logStartSeqNo, READ_POINT_SEQ_NO, HEAD_SEQ_NO, List.of(), List.of(), List.of());
         }
         if (!hasTail) {
             return new DeletePage(

@@ -1,0 +1,89 @@
+package dev.tidemark.tools.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.tools.LiteralJson;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The three-way merge of two sources that descend from one. Objects merge by member, and an array is one value. */
+final class FieldMerge {
+    private final ObjectNode source;
+    private final List<String> mergedPaths = new ArrayList<>();
+    private final List<String> conflictingPaths = new ArrayList<>();
+    private final List<String> equalNumberPaths = new ArrayList<>();
+
+    FieldMerge(byte[] baseSource, byte[] rowSource, byte[] homeSource) {
+        source = parseSource(homeSource);
+        mergeMembers("", parseSource(baseSource), parseSource(rowSource), source);
+    }
+
+    static ObjectNode parseSource(byte[] source) {
+        return (ObjectNode) LiteralJson.readTree(new String(source, UTF_8), 0, Set.of());
+    }
+
+    /** Returns home's source with the changes of {@link #getMergedPaths}. */
+    ObjectNode getSource() {
+        return source;
+    }
+
+    /** Returns the fields that only the row has changed. */
+    List<String> getMergedPaths() {
+        return mergedPaths;
+    }
+
+    /** Returns the fields that both sides have changed, to different values. */
+    List<String> getConflictingPaths() {
+        return conflictingPaths;
+    }
+
+    /** Returns the fields that both sides have changed to the same number, as two increments do. */
+    List<String> getEqualNumberPaths() {
+        return equalNumberPaths;
+    }
+
+    private void mergeMembers(String prefix, JsonNode base, JsonNode row, ObjectNode home) {
+        Set<String> homeChanges = collectChangedNames(base, home);
+        for (String name : collectChangedNames(base, row)) {
+            JsonNode baseValue = base.path(name);
+            JsonNode rowValue = row.path(name);
+            JsonNode homeValue = home.path(name);
+            if (rowValue.equals(homeValue) && !rowValue.isObject()) {
+                if (rowValue.isNumber()) {
+                    equalNumberPaths.add(prefix + name);
+                }
+            } else if (homeChanges.stream()
+                    .anyMatch(other -> overlapsPath(name, other) && !Objects.equals(row.get(other), home.get(other)))) {
+                conflictingPaths.add(prefix + name);
+            } else if (!homeChanges.contains(name)) {
+                mergedPaths.add(prefix + name);
+                if (rowValue.isMissingNode()) {
+                    home.remove(name);
+                } else {
+                    home.set(name, rowValue);
+                }
+            } else if (rowValue.isObject() && homeValue instanceof ObjectNode homeObject) {
+                mergeMembers(prefix + name + ".", baseValue, rowValue, homeObject);
+            } else {
+                conflictingPaths.add(prefix + name);
+            }
+        }
+    }
+
+    /** The key {@code a.b} and the object {@code a} can hold the same field. */
+    private static boolean overlapsPath(String name, String other) {
+        return name.startsWith(other + ".") || other.startsWith(name + ".");
+    }
+
+    private static Set<String> collectChangedNames(JsonNode base, JsonNode changed) {
+        Set<String> names = new LinkedHashSet<>(changed.propertyNames());
+        names.addAll(base.propertyNames());
+        names.removeIf(name -> base.path(name).equals(changed.path(name)));
+        return names;
+    }
+}

@@ -1,0 +1,138 @@
+package dev.tidemark.tools.export;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.runtime.FileDisk;
+import dev.tidemark.protocol.history.BackupContents;
+import dev.tidemark.tools.load.DocumentReader;
+import dev.tidemark.tools.load.DocumentReader.Document;
+import dev.tidemark.tools.load.DocumentUpload;
+import dev.tidemark.tools.load.InputFile;
+import dev.tidemark.tools.load.InputOptions;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The documents of one index as both homes last had them: those of the backup, overlaid with the export that the new home has loaded. */
+final class MergeBase {
+    private static final byte[] HEADER_PREFIX =
+            ("{\"" + ExportHeader.PROPERTY_NAME + "\"").getBytes(StandardCharsets.UTF_8);
+
+    private final BackupContents backup;
+    private final Path exportDirectory;
+    private final ExportHeader later;
+    private @Nullable Path exportFile;
+    private long seqNo;
+
+    /**
+     * Fails unless the files precede {@code later} in its history.
+     *
+     * @param sharedSeqNo the last position of that history in home's own
+     * @param exportSeqNo the position through which home has loaded exports, or 0 if it does not know
+     */
+    MergeBase(BackupContents backup, Path exportDirectory, ExportHeader later, long sharedSeqNo, long exportSeqNo)
+            throws IOException {
+        this.backup = backup;
+        this.exportDirectory = exportDirectory;
+        this.later = later;
+        History history = new History(later.epochs());
+        if (backup.getSeqNo() != sharedSeqNo
+                || history.findCommonSeqNo(sharedSeqNo, backup.readCatalog().history()) < sharedSeqNo) {
+            throw new IOException("the backup at seq_no " + backup.getSeqNo()
+                    + " is not the one from which home was restored, at seq_no " + sharedSeqNo);
+        }
+        seqNo = sharedSeqNo;
+        try (Stream<Path> files = Files.list(exportDirectory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                readHeader(file)
+                        .filter(header -> !header.fromLogNode()
+                                && header.index().id() == later.index().id()
+                                && header.afterSeqNo() <= sharedSeqNo
+                                && header.watermark() > seqNo
+                                && (exportSeqNo > 0
+                                        ? header.watermark() == exportSeqNo
+                                        : header.watermark() < later.watermark())
+                                && !history.conflictsWith(
+                                        later.watermark(), new History(header.epochs()), header.watermark()))
+                        .ifPresent(header -> {
+                            exportFile = file;
+                            seqNo = header.watermark();
+                        });
+            }
+        }
+        if (seqNo < exportSeqNo && later.index().id() <= exportSeqNo) {
+            throw new IOException(exportDirectory + " lacks the export of index ["
+                    + later.index().name() + "] through seq_no " + exportSeqNo
+                    + " that home has loaded, or the file does not continue it");
+        }
+    }
+
+    private static Optional<ExportHeader> readHeader(Path file) throws IOException {
+        try (var input = Files.newInputStream(file)) {
+            if (!Arrays.equals(input.readNBytes(HEADER_PREFIX.length), HEADER_PREFIX)) {
+                return Optional.empty();
+            }
+        }
+        try (BufferedReader lines = Files.newBufferedReader(file)) {
+            return Optional.of(Json.MAPPER.treeToValue(
+                    Json.MAPPER.readTree(lines.readLine()).get(ExportHeader.PROPERTY_NAME), ExportHeader.class));
+        }
+    }
+
+    /**
+     * Returns home's position at the start of the first load of later rows, which a file beside the exports records. If this load is the first,
+     * it records {@code homeSeqNo}, and returns {@link Long#MAX_VALUE}.
+     */
+    long recordLoadStart(long homeSeqNo) throws IOException {
+        Path file = exportDirectory.resolve("index-" + later.index().id() + ".merge-start");
+        if (Files.exists(file)) {
+            return Json.MAPPER.readValue(file, Long.class);
+        }
+        if (later.watermark() > seqNo) {
+            Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
+            Files.writeString(partialFile, homeSeqNo + "\n");
+            IOUtils.fsync(partialFile, false);
+            Files.move(partialFile, file);
+            FileDisk.syncDirectory(exportDirectory);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns the state of each of {@code ids} that had one. It reads the whole export. */
+    Map<String, DocumentRecord> readDocuments(Set<String> ids) throws IOException {
+        Map<String, DocumentRecord> recordsById = new HashMap<>();
+        long indexId = later.index().id();
+        backup.readDocuments(indexId, ids).forEach(record -> recordsById.put(record.id(), record));
+        if (exportFile == null) {
+            return recordsById;
+        }
+        try (InputFile file = new InputFile(exportFile, new InputOptions(), _ -> {})) {
+            DocumentReader reader = new DocumentReader(file, List.of(), _ -> {});
+            for (Document row = readRow(reader); row != null; row = readRow(reader)) {
+                if (ids.contains(row.id())) {
+                    recordsById.put(
+                            row.id(), DocumentUpload.Item.fromDocument(row).toRecord());
+                }
+            }
+        }
+        return recordsById;
+    }
+
+    private @Nullable Document readRow(DocumentReader reader) throws IOException {
+        return reader.readDocument(row -> {
+            throw new IllegalStateException(exportFile + ": line " + row.lineNumber() + ": " + row.reason());
+        });
+    }
+}
