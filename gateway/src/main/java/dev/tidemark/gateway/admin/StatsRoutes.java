@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.RamUsageEstimator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
@@ -47,7 +48,7 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
     /** All replicas are equal. The first of a shard that has {@code stats} counts as its primary. */
-    private record Replica(
+    record Replica(
             IndexMetadata index,
             ShardId shard,
             String node,
@@ -178,11 +179,39 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
                         workers);
     }
 
-    /** The replicas of a node that does not answer remain without stats. */
-    private CompletableFuture<List<Replica>> measureReplicas(List<Replica> placed) {
+    /**
+     * The replicas of a node that does not answer remain without stats. If no placed replica of a shard has any, its copy on another node
+     * counts too: the source of a move serves although it has left the placement.
+     */
+    CompletableFuture<List<Replica>> measureReplicas(List<Replica> placed) {
+        return fetchStats(placed).thenCompose(measured -> {
+            Set<ShardId> measuredShards = measured.stream()
+                    .filter(Replica::primary)
+                    .map(Replica::shard)
+                    .collect(Collectors.toSet());
+            Set<Map.Entry<ShardId, String>> askedReplicas = placed.stream()
+                    .map(replica -> Map.entry(replica.shard(), replica.node()))
+                    .collect(Collectors.toSet());
+            List<String> indexNodes =
+                    context.getTopology().listNodes(context.node().region(), Role.INDEX);
+            List<Replica> candidates = placed.stream()
+                    .filter(replica -> measuredShards.add(replica.shard()))
+                    .flatMap(replica -> indexNodes.stream()
+                            .filter(context.endpoint()::isReachable)
+                            .map(node -> new Replica(replica.index(), replica.shard(), node, false, null)))
+                    .filter(candidate -> !askedReplicas.contains(Map.entry(candidate.shard(), candidate.node())))
+                    .toList();
+            return fetchStats(candidates)
+                    .thenApply(sources -> Stream.concat(
+                                    measured.stream(), sources.stream().filter(Replica::primary))
+                            .toList());
+        });
+    }
+
+    private CompletableFuture<List<Replica>> fetchStats(List<Replica> targets) {
         Map<String, Map<ShardId, ShardStats>> statsByNode = new ConcurrentHashMap<>();
         List<CompletableFuture<?>> calls = new ArrayList<>();
-        placed.stream()
+        targets.stream()
                 .collect(Collectors.groupingBy(Replica::node, Collectors.mapping(Replica::shard, Collectors.toList())))
                 .forEach((node, shards) -> calls.add(context.endpoint()
                         .call(new Address(node, Role.INDEX), Lane.BULK, new ShardStatsRequest(shards), CALL_TIMEOUT)
@@ -195,7 +224,7 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
                         (_, _) -> {
                             Set<ShardId> measuredShards = new HashSet<>();
                             List<Replica> replicas = new ArrayList<>();
-                            for (Replica replica : placed) {
+                            for (Replica replica : targets) {
                                 ShardStats stats = statsByNode
                                         .getOrDefault(replica.node(), Map.of())
                                         .get(replica.shard());

@@ -23,6 +23,11 @@ record LastAttemptSession(ReadSession delegate) implements ReadSession {
     }
 
     @Override
+    public List<String> listReportedHolders(ShardId shard) {
+        return delegate.listReportedHolders(shard);
+    }
+
+    @Override
     public Generation getActiveGeneration(IndexMetadata index) {
         return delegate.getActiveGeneration(index);
     }

@@ -24,6 +24,9 @@ public interface ReadSession {
 
     Generation getActiveGeneration(IndexMetadata index);
 
+    /** Returns the nodes that the relays last reported as holders of {@code shard}. The source of a move is no longer in the placement. */
+    List<String> listReportedHolders(ShardId shard);
+
     /**
      * Chooses a replica of each of {@code shards}, sends one request per node, and fails over or hedges to other
      * replicas. Each shard is in exactly one of the responses.

@@ -57,6 +57,12 @@ final class ReplicaRouter {
         currentReplicas = replicas;
     }
 
+    List<String> listReportedHolders(ShardId shard) {
+        return currentReplicas.getOrDefault(shard, List.of()).stream()
+                .map(NodeLoad::getName)
+                .toList();
+    }
+
     NodeLoad getLoad(String node) {
         NodeLoad load = loads.get(node);
         return load != null

@@ -45,6 +45,11 @@ record ScatterSession(
     }
 
     @Override
+    public List<String> listReportedHolders(ShardId shard) {
+        return router.listReportedHolders(shard);
+    }
+
+    @Override
     public Generation getActiveGeneration(IndexMetadata index) {
         return index.getActiveGeneration(context.node().region());
     }

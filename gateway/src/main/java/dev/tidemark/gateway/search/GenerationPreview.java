@@ -73,6 +73,11 @@ record GenerationPreview(String indexName, String region, int publicNumber) {
         }
 
         @Override
+        public List<String> listReportedHolders(ShardId shard) {
+            return session.listReportedHolders(shard);
+        }
+
+        @Override
         public Generation getActiveGeneration(IndexMetadata index) {
             return index.getActiveGeneration(region);
         }

@@ -149,17 +149,25 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
         List<ShardId> shards = index.listShards(current.getActiveGeneration(index));
         Map<String, List<ShardId>> shardsByNode = new HashMap<>();
         for (ShardId shard : shards) {
-            current.getActiveGeneration(index)
-                    .listReplicaNodes(context.node().region(), shard.shardNumber())
+            List<String> placedNodes = current.getActiveGeneration(index)
+                    .listReplicaNodes(context.node().region(), shard.shardNumber());
+            Stream.concat(placedNodes.stream(), current.listReportedHolders(shard).stream())
+                    .distinct()
                     .forEach(node -> shardsByNode
                             .computeIfAbsent(node, _ -> new ArrayList<>())
                             .add(shard));
         }
         Map<String, CompletableFuture<PointInTimeRequest.HeldShards>> calls = new HashMap<>();
         boolean definitionChanged = index.changes().definitionSeqNo() > watermark;
-        shardsByNode.forEach((node, placed) -> calls.put(
+        shardsByNode.forEach((node, nodeShards) -> calls.put(
                 node,
-                callNode(context, node, isNew ? placed : List.of(), keepAliveMillis, scrollBody, definitionChanged)));
+                callNode(
+                        context,
+                        node,
+                        isNew ? nodeShards : List.of(),
+                        keepAliveMillis,
+                        scrollBody,
+                        definitionChanged)));
         return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
                 .handle((_, failure) -> {
                     List<String> nodes = new ArrayList<>(calls.keySet());
@@ -289,6 +297,11 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
         @Override
         public Catalog getCatalog() {
             return current.getCatalog();
+        }
+
+        @Override
+        public List<String> listReportedHolders(ShardId shard) {
+            return current.listReportedHolders(shard);
         }
 
         @Override

@@ -46,6 +46,33 @@ class ScrollTest {
     }
 
     @Test
+    void opensAndContinuesOnTheSourceOfAMove() throws IOException {
+        try (SmallIndex index = new SmallIndex("{}", List.of("{}", "{}"))) {
+            index.fixture.clearPlacement();
+            ReadOperations operations = index.fixture.operations;
+
+            JsonNode first = Json.MAPPER.readTree(operations
+                    .search(
+                            "items",
+                            Map.of("scroll", "10m", "size", "1"),
+                            "{}".getBytes(UTF_8),
+                            FreshnessDemand.NONE,
+                            _ -> {})
+                    .join()
+                    .body());
+            assertThat(first.at("/hits/hits")).as("%s", first).hasSize(1);
+            JsonNode second = Json.MAPPER.readTree(operations
+                    .continueScroll(
+                            Json.MAPPER.createObjectNode().set("scroll_id", first.get("_scroll_id")),
+                            FreshnessDemand.NONE,
+                            _ -> {})
+                    .join()
+                    .body());
+            assertThat(second.at("/hits/hits")).as("%s", second).hasSize(1);
+        }
+    }
+
+    @Test
     void returnsTopHitsAndSuggestionsWithTheFirstPageAndNoUnrequestedSortValues() throws IOException {
         try (SmallIndex index =
                 new SmallIndex("", "'title': {'type': 'text'}", "{'title': 'wool'}", "{'title': 'silk'}")) {

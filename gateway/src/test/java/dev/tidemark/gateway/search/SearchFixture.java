@@ -349,6 +349,11 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     }
 
     @Override
+    public List<String> listReportedHolders(ShardId shard) {
+        return List.of("eu-1");
+    }
+
+    @Override
     public Generation getActiveGeneration(IndexMetadata index) {
         return index.getActiveGeneration("eu");
     }
@@ -395,6 +400,18 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     /** Serves the segments of {@code other} from now on. */
     void adoptSegments(SearchFixture other) {
         Collections.copy(searchers, other.searchers);
+    }
+
+    /** Places every shard on no node, as if the targets of its moves did not hold it yet. */
+    void clearPlacement() {
+        IndexMetadata index = catalog.indexes().getFirst();
+        catalog = catalog.withIndexes(List.of(index.withGenerations(
+                index.generations().stream()
+                        .map(generation -> generation.withPlacement(
+                                "eu", Collections.nCopies(generation.layout().shardCount(), List.of())))
+                        .toList(),
+                index.activeGenerations(),
+                index.rebuild())));
     }
 
     /** Closes the point in time that was opened last, if any, as a restart of its replicas would. */
@@ -484,6 +501,11 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         @Override
         public Catalog getCatalog() {
             return fixture.getCatalog();
+        }
+
+        @Override
+        public List<String> listReportedHolders(ShardId shard) {
+            return fixture.listReportedHolders(shard);
         }
 
         @Override
