@@ -1,11 +1,15 @@
-# 945. `cluster add` turns 2+2+1 into 3+2+1, which does not survive the loss of home
+# 945. `cluster add` turned 2+2+1 into 3+2+1, which does not survive the loss of home
 
-**Found by** an independent model tester, on real processes.
+**Found by** an independent model tester of the log and its membership, on real processes.
 
-**How it showed.** `cluster add` turns 2+2+1 into 3+2+1, which does not survive the loss of home.
+**How it showed.** After the addition of a log node at home, every region was green without a warning. The destruction of home then stopped all writes.
 
-**Cause,** by reading. `MembershipEditor.addNodes` does not call `survivesRegionLoss`.
+**Cause.** Only a drain checked `Topology.survivesRegionLoss`.
 
-**Open.** No fix has been tried yet.
+**Fix.** Every change of the log nodes checks it. An added log node becomes a spare, because `cluster replace` needs the addition, and its drain then makes the spare a member. A cancelled drain makes a spare too:
+the successor if that is unavailable, and otherwise the returning node. A move of home gets 400 if the target's spares would be half. The check no longer counts a node that is being replaced.
+Health warns of one of three log regions with half of the log nodes, as in a cluster that 0.4.0 has left so.
 
-**Test.** `operator_added_log_node_gives_home_half`, which is expected to fail.
+**Tests.** `HomeMoveTest`, `PlacementHealthTest`; `operator_added_log_node_gives_home_half`.
+
+**Cost.** Growing from 2+2+1 to 3+3+1 needs both nodes in one command.

@@ -1,11 +1,15 @@
-# 947. The loss of home can take over 3 s
+# 947. The loss of home could take over 3 s
 
-**Found by** an independent model tester, on real processes.
+**Found by** an independent model tester of the log and its membership, on real processes.
 
-**How it showed.** The loss of home can take over 3 s. The control has failed too, at 3.5 s and 50% CPU.
+**How it showed.** In 2+2+1 with the single log node at home, at least 5 of 17 losses of home took several terms, of about 0.9 s each. Two exceeded 3 s, at a CPU use of 86 and 91%.
 
-**Cause,** by reading. The election slots of two regions overlap, and a retry is spread over a quarter of the timeout.
+**Cause.** Two pairs survive. Their slots overlap, because each region has its own election timeout. Ratis lets a candidate grant a pre-vote and continue its own, so two simultaneous candidates both passed, and each pair voted for its own.
 
-**Open.** No fix has been tried yet.
+**Fix.** A member that grants a pre-vote to a candidate with a longer log, or else a lower id, discards the replies to its own pre-vote for one election timeout (`PreVoteTracker`). A pre-vote takes a round trip, and the other's request half of one,
+so one of the two always learns of the other in time. A member yields once per election, since the other may never win ([942](942-cut-link-and-dead-node-elect-no-leader.md)).
+Wider slots were rejected: they delay every failover, and Ratis's own timer ignores them.
 
-**Test.** `homelog_split_votes_delay_failover`, which is expected to fail.
+**Tests.** `MemberGuardTest`; `homelog_split_votes_delay_failover`, which fails only in some runs.
+
+**Cost.** An election takes one more timeout if the preferred candidate cannot win.

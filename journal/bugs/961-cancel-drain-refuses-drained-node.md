@@ -1,11 +1,13 @@
-# 961. `cancel-drain` gets 400 once `drain` has returned
+# 961. `cancel-drain` got 400 once `drain` had returned
 
-**Found by** an independent model tester, on real processes.
+**Found by** an independent model tester of a shop's plain use, on real processes.
 
-**How it showed.** `cancel-drain` gets 400 once `drain` has returned.
+**How it showed.** After `cluster drain` and the maintenance, `cluster cancel-drain` answered "is drained already; remove it and add it again".
 
-**Cause,** by reading. `MembershipEditor.cancelDrain` refuses a drained node, which is the state that `cluster drain` waits for.
+**Cause.** `MembershipEditor.cancelDrain` refused a drained node, which is the state that `cluster drain` waits for.
 
-**Open.** No fix has been tried yet.
+**Fix.** It makes the node active, which is what removing and adding it did. A drained node has no vote and no replica, so it returns as a leaf relay, and its log is admitted as a spare's is.
 
-**Test.** `operator_cancel_drain_refuses_drained_node`, which is expected to fail.
+**Tests.** `HomeMoveTest.returnsADrainedNodeToService`; `operator_cancel_drain_refuses_drained_node`.
+
+**Cost.** None.

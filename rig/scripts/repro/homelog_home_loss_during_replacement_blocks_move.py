@@ -45,11 +45,14 @@ def reproduce() -> list[str]:
         create_listing_index(home_url)
         cluster.run_local("add", SPARE, "--region", EAST, "--roles", "log")
         run_membership_command(cluster, "add", SPARE)
-        require_condition(wait_until(lambda: "has recovered at" in cluster.read_log(SPARE), 60), f"{SPARE} is a member")
+        # Release 0.4.0 admits the node, and makes it a spare only once it is lost.
+        has_joined = lambda: any(text in cluster.read_log(SPARE) for text in ("is a spare", "has recovered at"))
+        require_condition(wait_until(has_joined, 60), f"{SPARE} is a spare or a member")
         copy_disk(cluster, "us-east-2")
         set_replace_after(home_url, "2s")
         kill_nodes(cluster, [SPARE])
-        require_condition(wait_until(lambda: get_node(SPARE).get("spare_log_node"), 60), f"{SPARE} is a spare")
+        is_lost_spare = lambda: all(map(get_node(SPARE).get, ("lost", "spare_log_node")))
+        require_condition(wait_until(is_lost_spare, 60), f"{SPARE} is a lost spare")
         start_nodes(cluster, [SPARE])
         require_condition(
             wait_until(lambda: get_node(SPARE).get("lost") is False and is_green(all_urls), 60), "all regions are green"

@@ -177,7 +177,7 @@ final class ClusterCommand {
         }
     }
 
-    @Command(name = "cancel-drain", description = "Returns a draining node to service.")
+    @Command(name = "cancel-drain", description = "Returns a draining or drained node to service.")
     void cancelDrain(@Mixin UrlOption gateway, @Parameters(paramLabel = "NODE") String node) throws IOException {
         sendRequest(gateway, "DELETE", getNodePath(node) + "/_drain", "");
         printLine("Node [" + node + "] is active.");
@@ -241,9 +241,14 @@ final class ClusterCommand {
                 .distinct()
                 .forEach(node -> entries.add(ClusterConfig.describeNode(node)));
         sendRequest(gateway, "POST", NODES_PATH, Json.MAPPER.writeValueAsString(Map.of("nodes", entries)));
-        nodes.stream()
-                .filter(node -> !members.has(node.name()))
-                .forEach(node -> printLine("Node [" + node.name() + "] is added."));
+        JsonNode newMembers = fetchNodes(gateway);
+        for (NodeSpec node : nodes) {
+            if (!members.has(node.name())) {
+                boolean isSpare =
+                        newMembers.path(node.name()).path("spare_log_node").asBoolean(false);
+                printLine("Node [" + node.name() + "] is added" + (isSpare ? " as a spare log node." : "."));
+            }
+        }
     }
 
     private static JsonNode fetchNodes(UrlOption gateway) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tidemark.home;
 
+import dev.tidemark.channel.DiskProbe;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
 import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.core.catalog.ClusterVersion;
@@ -58,6 +59,7 @@ public final class HomeRole implements AutoCloseable {
     private final DocumentStore store;
     private final StoreScrubber scrubber;
     private final DiskSpaceMonitor diskSpaceMonitor;
+    private final DiskProbe diskProbe;
     private final LeaderService leaderService;
     private final BackfillService backfillService;
     private final HomeVerifyService verifyService;
@@ -81,6 +83,7 @@ public final class HomeRole implements AutoCloseable {
         diskSpaceMonitor = new DiskSpaceMonitor(
                 directory.resolve(STORE_DIRECTORY).toFile(),
                 () -> store.getState().catalog());
+        diskProbe = new DiskProbe(directory);
         CommitTimeline timeline = new CommitTimeline(context.loop().getNanoTime());
         leaderService = new LeaderService(
                 context,
@@ -95,7 +98,7 @@ public final class HomeRole implements AutoCloseable {
         context.endpoint().onRequest(ReadinessProbe.class, context.loop(), (_, _) -> {
             boolean recovered = store.isUsable()
                     && findLog().filter(ReplicatedLog::isRecovered).isPresent();
-            return CompletableFuture.completedFuture(new ReadinessProbe.Readiness(recovered));
+            return CompletableFuture.completedFuture(new ReadinessProbe.Readiness(recovered, diskProbe.hasFailed()));
         });
     }
 
@@ -163,6 +166,7 @@ public final class HomeRole implements AutoCloseable {
         log.join().close();
         scrubber.close();
         diskSpaceMonitor.close();
+        diskProbe.close();
         backfillService.close();
         verifyService.close();
         workers.shutdown();

@@ -1,5 +1,6 @@
 package dev.tidemark.index;
 
+import dev.tidemark.channel.DiskProbe;
 import dev.tidemark.channel.DiskThreads;
 import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.client.RelayChannelClient;
@@ -51,6 +52,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private final ExecutorService positionExecutor = DiskThreads.createExecutor("index-position-disk-");
     private final CompletableFuture<Void> warmedUp = new CompletableFuture<>();
     private final LuceneNodeStorage storage;
+    private final DiskProbe diskProbe;
     private final ReplicaManager replicas;
     private final ReplicaVerifyService verifyService;
     private final ShardSearchService searchService;
@@ -63,6 +65,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         Executor diskExecutor = scheduler.getStorageExecutor();
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
         storage = new LuceneNodeStorage(directory, metrics, context.getHeapBudget());
+        diskProbe = new DiskProbe(directory);
         storage.setTaskRunner(scheduler);
         storage.setVerificationInterval(context.settings().get(IndexSettings.BLOCK_VERIFICATION_INTERVAL));
         scheduler.setQuantumListener(storage::expireOldVerifications);
@@ -92,7 +95,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                                     }
                                 })
                         .reportSearchDelay(scheduler.getReadQueue()::getRecentDelayMicros)
-                        .reportDiskUsage(() -> diskUsage));
+                        .reportDiskUsage(() -> diskUsage.withFailed(diskProbe.hasFailed())));
         pollDiskUsage(context, diskExecutor);
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
         ShardStatsService statsService = new ShardStatsService(replicas, storage);
@@ -179,6 +182,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 .join();
         scheduler.close();
         positionExecutor.shutdown();
+        diskProbe.close();
     }
 
     /** Creates the scheduler of a node's settings and cores. */

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -71,6 +72,7 @@ public final class ReadPointService implements RelayObserver {
     private final TickTimeline timeline;
     private final RelayProgress logProgress;
     private final RelayProgress pointProgress;
+    private volatile BooleanSupplier diskFailure = () -> false;
     private History history = History.EMPTY;
     private boolean homeReachable;
     private boolean historyMismatch;
@@ -134,12 +136,18 @@ public final class ReadPointService implements RelayObserver {
                 .onRequest(
                         ReadinessProbe.class,
                         context.loop(),
-                        (_, probe) -> CompletableFuture.completedFuture(
-                                new ReadinessProbe.Readiness(service.isReady(probe))));
+                        (_, probe) -> CompletableFuture.completedFuture(new ReadinessProbe.Readiness(
+                                service.isReady(probe), service.diskFailure.getAsBoolean())));
         service.register.start();
         service.registerHandlers();
         service.loop.schedulePeriodically(LEAF_PROBE_INTERVAL, service::probeHomeAsLeaf);
         return service;
+    }
+
+    /** Adds the result of {@code hasFailed}, which must not block, to each readiness, and returns this service. Thread-safe. */
+    public ReadPointService reportDiskFailure(BooleanSupplier hasFailed) {
+        diskFailure = hasFailed;
+        return this;
     }
 
     @Override
@@ -416,7 +424,7 @@ public final class ReadPointService implements RelayObserver {
                         new RegionReport(
                                 status,
                                 replicas.getMeanSearchDelayMicros(),
-                                readiness.listDownNodes(replicas::isLive),
+                                readiness.listDownNodes(replicas::isLiveWithWorkingDisk),
                                 replicas.collectDiskUsages(),
                                 context.membership().getStoredSeqNo(),
                                 listHeldPositions(status),
@@ -471,6 +479,6 @@ public final class ReadPointService implements RelayObserver {
                 link.withHistoryMismatch(
                         historyMismatch || (link.historyMismatch() && !homeReachable), isSuperseded(point)),
                 replicasByNode,
-                readiness.listUnavailableNodes(replicas::isLive));
+                readiness.listUnavailableNodes(replicas::isLiveWithWorkingDisk));
     }
 }

@@ -13,13 +13,14 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Finds the nodes of a region that are down or still recovering. Confined to the loop. */
+/** Finds the nodes of a region that are down or still recovering. One whose disk has failed is down. Confined to the loop. */
 final class ReadinessMonitor {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final List<Role> RECOVERING_ROLES = List.of(Role.LOG, Role.RELAY);
 
     private final RoleContext context;
     private final Set<Address> recoveredRoles = new HashSet<>();
+    private final Set<Address> failedDiskRoles = new HashSet<>();
 
     ReadinessMonitor(RoleContext context) {
         this.context = context;
@@ -37,13 +38,18 @@ final class ReadinessMonitor {
                                     } else {
                                         recoveredRoles.remove(address);
                                     }
+                                    if (failure == null && readiness.diskFailed()) {
+                                        failedDiskRoles.add(address);
+                                    } else if (failure == null) {
+                                        failedDiskRoles.remove(address);
+                                    }
                                 },
                                 context.loop()));
     }
 
-    List<String> listUnavailableNodes(Predicate<String> hasReportedReplicas) {
+    List<String> listUnavailableNodes(Predicate<String> isWorkingIndexNode) {
         return streamRegionNodes()
-                .filter(node -> isDown(node, hasReportedReplicas)
+                .filter(node -> isDown(node, isWorkingIndexNode)
                         || !streamRecoveringRoles(node)
                                 .filter(address -> context.getTopology().servesAs(node, address.role()))
                                 .allMatch(recoveredRoles::contains))
@@ -52,16 +58,17 @@ final class ReadinessMonitor {
     }
 
     /** Returns the unavailable nodes except those that are only recovering. */
-    List<String> listDownNodes(Predicate<String> hasReportedReplicas) {
+    List<String> listDownNodes(Predicate<String> isWorkingIndexNode) {
         return streamRegionNodes()
-                .filter(node -> isDown(node, hasReportedReplicas))
+                .filter(node -> isDown(node, isWorkingIndexNode))
                 .map(NodeSpec::name)
                 .toList();
     }
 
-    private boolean isDown(NodeSpec node, Predicate<String> hasReportedReplicas) {
+    private boolean isDown(NodeSpec node, Predicate<String> isWorkingIndexNode) {
         return (needsHeartbeats(node) && !context.endpoint().isResponsive(node.name()))
-                || (node.hasRole(Role.INDEX) && !hasReportedReplicas.test(node.name()));
+                || streamRecoveringRoles(node).anyMatch(failedDiskRoles::contains)
+                || (node.hasRole(Role.INDEX) && !isWorkingIndexNode.test(node.name()));
     }
 
     /** An index node's reports show that it is up, and a region can have hundreds of them. */

@@ -12,8 +12,12 @@ public record ReadinessProbe(long requiredSeqNo) implements Request<ReadinessPro
         this(0);
     }
 
-    /** The answer to a {@link ReadinessProbe}. */
-    public record Readiness(boolean recovered) {}
+    /**
+     * The answer to a {@link ReadinessProbe}.
+     *
+     * @param diskFailed whether the role's disk fails, hangs or is full; false from release 0.4.0 and earlier
+     */
+    public record Readiness(boolean recovered, boolean diskFailed) {}
 
     @Override
     public Class<Readiness> getResponseType() {

@@ -193,6 +193,12 @@ final class ReplicaTable {
                 && loop.getNanoTime() - received.nanoTime() < getLivenessTimeoutNanos();
     }
 
+    boolean isLiveWithWorkingDisk(String node) {
+        ReceivedReport received = reports.get(node);
+        DiskUsage usage = received == null ? null : received.report().diskUsage();
+        return isLive(node) && (usage == null || !usage.failed());
+    }
+
     /** Returns the time since {@code node} was live, at most that for which this relay has had reports. */
     Duration getDowntime(String node) {
         Duration observedTime = getAge(firstReportNanos);

@@ -1,5 +1,6 @@
 package dev.tidemark.channel.relay;
 
+import dev.tidemark.channel.DiskProbe;
 import dev.tidemark.channel.DiskThreads;
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.channel.readpoint.AckMarkerStorage;
@@ -44,21 +45,27 @@ public final class RelayRole implements AutoCloseable {
         // The register has its own threads, so that a search never waits behind a replay from the log.
         ExecutorService registerExecutor = DiskThreads.createExecutor("relay-register-disk-");
         Disk registerDisk = new FileDisk(directory.resolve("read-point"));
+        DiskProbe diskProbe = new DiskProbe(directory);
         RelayRole role = start(
                 context,
                 new FileDisk(directory.resolve("log")),
                 logExecutor,
                 (home, status) -> new QueuedRelayObserver(
                         ReadPointService.start(
-                                readPointContext,
-                                registerDisk,
-                                new AckMarkerStorage(
-                                        AckMarkerDirectory.openDisk(readPointContext.settings()), System::nanoTime),
-                                registerExecutor,
-                                home,
-                                status),
+                                        readPointContext,
+                                        registerDisk,
+                                        new AckMarkerStorage(
+                                                AckMarkerDirectory.openDisk(readPointContext.settings()),
+                                                System::nanoTime),
+                                        registerExecutor,
+                                        home,
+                                        status)
+                                .reportDiskFailure(diskProbe::hasFailed),
                         readPointContext.loop()));
-        role.closed.thenRun(logExecutor::shutdown).thenRun(registerExecutor::shutdown);
+        role.closed
+                .thenRun(logExecutor::shutdown)
+                .thenRun(registerExecutor::shutdown)
+                .thenRun(diskProbe::close);
         return role;
     }
 

@@ -124,7 +124,10 @@ public final class RoutingHomeClient implements HomeClient {
             return false;
         }
         List<String> logNodes = context.getTopology().listLogNodes();
-        return 2 * logNodes.stream().filter(context.endpoint()::isResponsive).count() <= logNodes.size();
+        // Either the replaced node or its successor is a member.
+        int memberCount =
+                logNodes.size() - (context.getTopology().findReplacedLogNode().isPresent() ? 1 : 0);
+        return 2 * logNodes.stream().filter(context.endpoint()::isResponsive).count() <= memberCount;
     }
 
     /** Returns whether the calls of this client have found no way to a leader for the whole timeout. */

@@ -65,6 +65,8 @@ final class SimulatedRegion {
     final Map<String, RegionLink.View> views = new TreeMap<>();
     final List<RegionStatus> reportedStatuses = new ArrayList<>();
     final Map<String, Long> reportedPointSeqNos = new HashMap<>();
+    final Set<String> failedDiskNodes = new HashSet<>();
+    List<String> reportedDownNodes = List.of();
     private final Map<String, SimulatedDisk> indexDisks = new TreeMap<>();
 
     /** The catalogs after the first, which differ only in the topology. */
@@ -171,6 +173,7 @@ final class SimulatedRegion {
                         .schedule(Duration.ofMillis(context.random().nextInt(8)), task),
                 createHomeClient(context),
                 () -> linksByRelay.getOrDefault(name, new LinkStatus(null, null, List.of(), 0, 0, 0, 0, false)));
+        service.reportDiskFailure(() -> failedDiskNodes.contains(name));
         observersByRelay.put(name, service);
         service.onCatalog(catalog);
         context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 40)), () -> {
@@ -191,11 +194,12 @@ final class SimulatedRegion {
     void startIndexNode(String name) {
         RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
         RegionLink link = RelayRegionLink.start(
-                context,
-                indexDisks.computeIfAbsent(name, _ -> new SimulatedDisk()),
-                Runnable::run,
-                () -> true,
-                view -> views.put(name, view));
+                        context,
+                        indexDisks.computeIfAbsent(name, _ -> new SimulatedDisk()),
+                        Runnable::run,
+                        () -> true,
+                        view -> views.put(name, view))
+                .reportDiskUsage(() -> new DiskUsage(0, 0, 0, failedDiskNodes.contains(name)));
         context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 60)), () -> {
             streamReceivedCatalogs().forEach(context.membership()::observeCatalog);
             if (!stalledIndexNodes.contains(name)) {
@@ -228,6 +232,7 @@ final class SimulatedRegion {
                     if (connected && report.pointRecovered()) {
                         reportedPointSeqNos.put(REGION, report.status().point().seqNo());
                     }
+                    reportedDownNodes = report.downNodes();
                 }
                 if (connected
                         && admitsRelays

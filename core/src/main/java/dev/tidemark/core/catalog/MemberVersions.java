@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class MemberVersions {
     private final Map<String, Integer> buildNumbersByNode = new ConcurrentHashMap<>();
     private volatile ClusterVersion requiredVersion = ClusterVersion.V0_3;
+    private volatile boolean founder;
     private volatile Runnable raiseListener = () -> {};
 
     /** Returns the highest version that this node knows to be committed, in any history. It exchanges no frame with an earlier build. */
@@ -33,6 +34,15 @@ public final class MemberVersions {
     /** Runs {@code listener}, which must not block, after each raise of the required version. */
     public void setRaiseListener(Runnable listener) {
         raiseListener = listener;
+    }
+
+    /** Records that this process has begun the history, which no member of an earlier build can then have served before. */
+    public void markAsFounder() {
+        founder = true;
+    }
+
+    public boolean isFounder() {
+        return founder;
     }
 
     public void observeBuildNumber(String node, int buildNumber) {

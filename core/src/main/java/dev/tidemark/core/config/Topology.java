@@ -232,13 +232,28 @@ public record Topology(
                 .count();
     }
 
-    /** Returns whether the log nodes outside any one region are a majority. Those that are draining do not count. */
+    /** Returns whether the log nodes outside any one region are a majority. See {@link #listRemainingLogNodes}. */
     public boolean survivesRegionLoss() {
-        List<Integer> counts = listLogRegions().stream()
-                .map(region -> listActiveNodes(region, Role.LOG).size())
+        List<String> logNodes = listRemainingLogNodes();
+        return listLogRegions().stream()
+                .allMatch(region -> 2
+                                * listNodes(region, Role.LOG).stream()
+                                        .filter(logNodes::contains)
+                                        .count()
+                        < logNodes.size());
+    }
+
+    /** Returns the log nodes that are neither draining nor being replaced. */
+    public List<String> listRemainingLogNodes() {
+        Optional<String> replacedNode = findReplacedLogNode();
+        return listLogNodes().stream()
+                .filter(node -> getState(node) == NodeState.ACTIVE && !replacedNode.equals(Optional.of(node)))
                 .toList();
-        int totalCount = counts.stream().mapToInt(Integer::intValue).sum();
-        return counts.stream().allMatch(count -> 2 * count < totalCount);
+    }
+
+    /** Returns whether this topology survives the loss of a region, and {@code next} does not. */
+    public boolean losesRegionToleranceIn(Topology next) {
+        return survivesRegionLoss() && !next.survivesRegionLoss();
     }
 
     /** Describes why the active {@code node} may not be drained before another is added. */
@@ -246,7 +261,7 @@ public record Topology(
         Topology next = withNodeState(node, NodeState.DRAINING);
         return next.findUnmetRoleMinimum()
                 .or(() -> Optional.of("the log would no longer survive the loss of a region")
-                        .filter(_ -> survivesRegionLoss() && !next.survivesRegionLoss()));
+                        .filter(_ -> losesRegionToleranceIn(next)));
     }
 
     /** Describes the first role for which a region has too few active nodes. */

@@ -26,7 +26,7 @@ record PlacementHealth(Topology topology, String region, List<IndexMetadata> ind
                 && indexes.stream().flatMap(this::streamHolders).noneMatch(holders -> holders.contains(node));
     }
 
-    /** Names the replaced nodes, and each zone without which reads or writes would stop. */
+    /** Names the replaced nodes, and each zone or log region without which reads or writes would stop. */
     List<String> listWarnings() {
         List<NodeSpec> nodes = topology.nodes().stream()
                 .filter(node -> node.region().equals(region))
@@ -51,6 +51,15 @@ record PlacementHealth(Topology topology, String region, List<IndexMetadata> ind
                         "zone [" + zone + "] is a single point of failure: it has " + String.join(", and ", risks));
             }
         });
+        // The other layouts, and the steps toward this one, depend on home by design.
+        if (topology.listLogRegions().size() > 2) {
+            describeQuorumRisk(
+                            Set.copyOf(topology.listNodes(region, Role.LOG)),
+                            topology.listRemainingLogNodes(),
+                            "log nodes")
+                    .ifPresent(risk ->
+                            warnings.add("region [" + region + "] is a single point of failure: it has " + risk));
+        }
         return warnings;
     }
 

@@ -39,6 +39,23 @@ class PlacementHealthTest {
         assertThat(health.isReplaced("us-3")).isTrue();
     }
 
+    @Test
+    void namesTheOneOfThreeLogRegionsThatHasHalfOfTheLogNodes() {
+        List<String> regions = List.of("us", "us", "us", "eu", "eu", "ap");
+        Topology topology = new Topology(
+                "us",
+                IntStream.range(0, regions.size())
+                        .mapToObj(
+                                i -> new NodeSpec("log-" + i, regions.get(i), List.of(Role.LOG), "", 0, 0, 0, Map.of()))
+                        .toList());
+
+        assertThat(createHealth(topology).listWarnings())
+                .containsExactly("region [us] is a single point of failure: it has 3 of the 6 log nodes");
+        assertThat(createHealth(topology.withLogMembership(LogMembership.DEFAULT.withReplacedNode("log-0")))
+                        .listWarnings())
+                .isEmpty();
+    }
+
     private static PlacementHealth createHealth(Topology topology) {
         return new PlacementHealth(topology, "us", List.of());
     }

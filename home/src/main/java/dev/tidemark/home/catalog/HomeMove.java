@@ -63,6 +63,10 @@ public record HomeMove(CatalogEditor editor) {
                     "cannot move home to region [" + region + "]: expected at least " + minimumCount
                             + " with role [log] there, found " + count + "; add them with 'tidemark cluster add'");
         }
+        if (topology.losesRegionToleranceIn(next)) {
+            throw ApiException.illegalArgument("cannot move home to region [" + region
+                    + "]: with its spare log nodes as members, the log would no longer survive the loss of a region");
+        }
         return createCatalog(next);
     }
 

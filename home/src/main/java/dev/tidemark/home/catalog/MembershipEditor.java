@@ -40,7 +40,7 @@ public final class MembershipEditor {
 
     /**
      * A node that is a member already may differ only in its weight, its zone, and in its proxy ports, which a new region
-     * extends.
+     * extends. New log nodes become spares if the log would otherwise no longer survive the loss of a region.
      */
     public Catalog addNodes(List<NodeSpec> addedNodes) {
         Map<String, NodeSpec> nodes = new LinkedHashMap<>();
@@ -77,6 +77,13 @@ public final class MembershipEditor {
         newRegions.forEach(region -> votingSets.put(
                 region, VotingSet.createInitial(editor.seqNo(), extended.listNodes(region, Role.RELAY))));
         Topology next = topology.withNodes(nodeList).withVotingSets(votingSets);
+        if (topology.losesRegionToleranceIn(next)) {
+            for (String node : next.listLogNodes()) {
+                if (topology.findNode(node).isEmpty()) {
+                    next = next.withLogMembership(next.logMembership().addSpareNode(node));
+                }
+            }
+        }
         checkRoles(next, "cannot add the nodes");
         Catalog result = createCatalog(next, catalog.indexes());
         for (String region : newRegions) {
@@ -107,11 +114,21 @@ public final class MembershipEditor {
         return createCatalog(next.withNodeState(node, NodeState.DRAINING), catalog.indexes());
     }
 
-    public Catalog cancelDrain(String node) {
-        if (getState(node) == NodeState.DRAINED) {
-            throw ApiException.illegalArgument("node [" + node + "] is drained already; remove it and add it again");
+    /**
+     * If the log would no longer survive the loss of a region, a log node of that region becomes a spare: {@code node}, unless it is still
+     * a member, and another one is among {@code unavailableLogNodes}.
+     */
+    public Catalog cancelDrain(String node, List<String> unavailableLogNodes) {
+        boolean isMember = getState(node) == NodeState.DRAINING;
+        Topology next = topology.withNodeState(node, NodeState.ACTIVE);
+        if (topology.losesRegionToleranceIn(next)) {
+            String spare = topology.listActiveNodes(topology.getNode(node).region(), Role.LOG).stream()
+                    .filter(other -> isMember && unavailableLogNodes.contains(other))
+                    .findFirst()
+                    .orElse(node);
+            next = next.withLogMembership(next.logMembership().addSpareNode(spare));
         }
-        return setState(node, NodeState.ACTIVE);
+        return createCatalog(next, catalog.indexes());
     }
 
     public Catalog removeNode(String node) {

@@ -23,6 +23,11 @@ public record RegionCapacity(Map<String, DiskUsage> diskUsages, long searchDelay
         return searchDelayMicros > MAX_SEARCH_DELAY_MICROS;
     }
 
+    boolean hasFailedDisk(String node) {
+        DiskUsage usage = diskUsages.get(node);
+        return usage != null && usage.failed();
+    }
+
     /** Returns an upper bound on the size of a shard. Without {@code currentHolders}, it is the size of the region's largest replica. */
     long estimateShardBytes(List<String> currentHolders) {
         return currentHolders.stream()

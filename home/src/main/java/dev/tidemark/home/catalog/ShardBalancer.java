@@ -102,7 +102,7 @@ final class ShardBalancer {
         assignableNodes =
                 new LinkedHashSet<>(editor.catalog().topology().listAssignableNodes(status.region(), Role.INDEX));
         targets = new LinkedHashSet<>(assignableNodes);
-        targets.retainAll(status.replicas().keySet());
+        targets.removeIf(node -> !isUp(node));
         loads = new NodeLoads(editor.catalog().topology(), status.region());
         status.replicas()
                 .forEach((node, replicas) ->
@@ -306,7 +306,7 @@ final class ShardBalancer {
     }
 
     private boolean isUp(String node) {
-        return status.replicas().containsKey(node);
+        return status.replicas().containsKey(node) && !capacity.hasFailedDisk(node);
     }
 
     /** Waits for a busy node rather than exceed the limit of another zone or the quota of another node, or leave the shard's group. */

@@ -31,9 +31,11 @@ public final class LeaderConnectivity {
                             .toList());
         }
 
-        /** Returns whether the node with these outages reaches a majority, and every region that {@code leader} reaches. */
+        /** Returns whether the node with these outages reaches a majority of the members, and every region that {@code leader} reaches. */
         boolean permitsSuccession(Outages leaderOutages, MemberStatus leader) {
-            return 2 * logNodes.size() < leader.listMemberNodes().size() && leaderOutages.regions.containsAll(regions);
+            List<String> members = leader.listMemberNodes();
+            return 2 * members.stream().filter(logNodes::contains).count() < members.size()
+                    && leaderOutages.regions.containsAll(regions);
         }
     }
 

@@ -135,11 +135,10 @@ public record StatusRound(List<MemberStatus> answers, Map<String, Outages> outag
         return !followers.isEmpty() && blockedNodes.containsAll(followers);
     }
 
-    /** Returns the highest term of the inactive nodes in the group of {@code member}, or 0. */
-    public long findHighestInactiveTerm(MemberIdentity member) {
+    /** Returns the highest term of the nodes in the group of {@code member}, or 0. */
+    public long findHighestTerm(MemberIdentity member) {
         return answers.stream()
-                .filter(answer -> answer.activity() == Activity.INACTIVE
-                        && Objects.equals(answer.identity().group(), member.group()))
+                .filter(answer -> Objects.equals(answer.identity().group(), member.group()))
                 .mapToLong(MemberStatus::term)
                 .max()
                 .orElse(0);

@@ -77,9 +77,9 @@ final class CatalogService {
         String name = request.indexName();
         // A feed that creates its index at each start tolerates only this error, whatever its definition.
         createEditor().checkNewIndexName(name);
-        // A cluster without data does not await a member that has never connected, so its first write has the latest
-        // formats.
-        maybeRaiseClusterVersion(!proposer.getCatalog().indexes().isEmpty());
+        // A new cluster does not await a member that has never connected, so its first write has the latest formats.
+        maybeRaiseClusterVersion(!term.memberVersions().isFounder()
+                || !proposer.getCatalog().indexes().isEmpty());
         int indexingVersion = Layout.selectIndexingVersion(proposer.getCatalog());
         return parseOnWorker(() -> {
             ObjectNode body = IndexDefinitions.parseBody(request.body());

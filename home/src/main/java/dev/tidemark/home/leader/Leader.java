@@ -234,7 +234,9 @@ final class Leader {
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
             case DrainNodeRequest(String node, boolean draining) ->
-                changeMembership(editor -> draining ? editor.drainNode(node) : editor.cancelDrain(node));
+                changeMembership(editor -> draining
+                        ? editor.drainNode(node)
+                        : editor.cancelDrain(node, membership.listUnavailableLogNodes(proposer.getCatalog())));
             case RemoveRegionRequest(String region) ->
                 completedFuture(editor -> membership.removeRegion(editor, region));
             case MoveHomeRequest(String region) -> completedFuture(editor -> new HomeMove(editor).beginMove(region));

@@ -76,22 +76,20 @@ public final class LeaderWarmUp {
 
     /** Creates a leader that does all its work on {@code loop}, and whose entries are discarded. */
     static Leader createPrivateLeader(EventLoop loop, AppliedState applied, DocumentReader store) {
-        return new Leader(
-                new LeaderTerm(
-                        new DiscardingLog(),
-                        1,
-                        EPOCH_ID,
-                        EpochCause.ELECTION,
-                        Settings.DEFAULTS,
-                        loop,
-                        loop,
-                        1,
-                        new ProposedRecords(),
-                        new CommittedReceipts(),
-                        new SimpleMeterRegistry()),
-                applied,
-                store,
-                new CommitTimeline(loop.getNanoTime()));
+        LeaderTerm term = new LeaderTerm(
+                new DiscardingLog(),
+                1,
+                EPOCH_ID,
+                EpochCause.ELECTION,
+                Settings.DEFAULTS,
+                loop,
+                loop,
+                1,
+                new ProposedRecords(),
+                new CommittedReceipts(),
+                new SimpleMeterRegistry());
+        term.memberVersions().markAsFounder();
+        return new Leader(term, applied, store, new CommitTimeline(loop.getNanoTime()));
     }
 
     /** Also encodes and decodes the request and its response, as the transport would. */

@@ -120,6 +120,10 @@ final class MembershipMonitor {
                 new HomeMove(editor).findBlocker(group).orElse(null));
     }
 
+    List<String> listUnavailableLogNodes(Catalog catalog) {
+        return describeGroup(catalog).unavailableNodes();
+    }
+
     Catalog removeNode(CatalogEditor editor, String node) {
         if (describeGroup(editor.catalog()).leavingNodes().contains(node)) {
             throw ApiException.illegalArgument(

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
@@ -13,6 +15,7 @@ import dev.tidemark.home.catalog.HomeMove.GroupStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HomeMoveTest {
@@ -93,6 +96,68 @@ class HomeMoveTest {
                 .isTrue();
     }
 
+    @Test
+    void addsALogNodeAsASpareIfItWouldGiveOneRegionHalf() {
+        createCatalog(2, 2, 1, 0);
+        addLogNodes("us");
+        assertThat(catalog.topology().logMembership().spareNodes()).containsExactly("us-5");
+
+        createCatalog(2, 2, 1, 0);
+        addLogNodes("us", "eu");
+        assertThat(catalog.topology().listLogNodes()).hasSize(7);
+
+        createCatalog(3, 2, 0, 0);
+        addLogNodes("ap");
+        assertThat(catalog.topology().listLogNodes()).hasSize(6);
+    }
+
+    @Test
+    void cancelsADrainWithoutGivingOneRegionHalfOfTheLogNodes() {
+        createCatalog(2, 2, 1, 0);
+        addLogNodes("us");
+        catalog = createEditor().drainNode("us-1");
+        assertThat(catalog.topology().listActiveNodes("us", Role.LOG)).containsExactly("us-2", "us-5");
+
+        assertThat(createEditor()
+                        .cancelDrain("us-1", List.of("us-5"))
+                        .topology()
+                        .listActiveNodes("us", Role.LOG))
+                .containsExactly("us-1", "us-2");
+        assertThat(createEditor().cancelDrain("us-1", List.of()).topology().listActiveNodes("us", Role.LOG))
+                .containsExactly("us-2", "us-5");
+    }
+
+    @Test
+    void returnsADrainedNodeToService() {
+        createCatalog(4, 0, 0, 0);
+        Topology original = catalog.topology();
+        catalog = createEditor().setState("us-4", NodeState.DRAINED);
+
+        assertThat(createEditor().cancelDrain("us-4", List.of()).topology()).isEqualTo(original);
+    }
+
+    @Test
+    void refusesAMoveToARegionWhoseSparesWouldBeHalfOfTheLogNodes() {
+        createCatalog(1, 1, 1, 3);
+        catalog = catalog.withTopology(
+                catalog.topology().withLogMembership(new LogMembership(List.of("au-1", "au-2", "au-3"), null)));
+
+        assertThatThrownBy(() -> createMove().beginMove("au"))
+                .hasMessageContaining("no longer survive the loss of a region");
+    }
+
+    private void addLogNodes(String... regions) {
+        catalog = createEditor()
+                .addNodes(Stream.of(regions)
+                        .map(region ->
+                                new NodeSpec(region + "-5", region, List.of(Role.LOG), region, 1, 2, 0, Map.of()))
+                        .toList());
+    }
+
+    private MembershipEditor createEditor() {
+        return new MembershipEditor(createMove().editor());
+    }
+
     private void createCatalog(int... logNodeCounts) {
         List<NodeSpec> nodes = new ArrayList<>();
         for (String region : REGIONS) {
@@ -100,7 +165,8 @@ class HomeMoveTest {
                 List<Role> roles = number <= logNodeCounts[REGIONS.indexOf(region)]
                         ? List.of(Role.values())
                         : List.of(Role.RELAY, Role.INDEX, Role.GATEWAY);
-                nodes.add(new NodeSpec(region + "-" + number, region, roles, "", 0, 0, 0, Map.of()));
+                String name = region + "-" + number;
+                nodes.add(new NodeSpec(name, region, roles, name, 1, 2, 3, Map.of()));
             }
         }
         catalog = Catalog.create(1, History.EMPTY, new Topology("us", nodes), List.of(), Settings.DEFAULTS);

@@ -318,7 +318,7 @@ class MembershipTest extends PlacementFixture {
         change(editor -> editor.drainNode("eu-4"));
         assertThat(reconcileOnce()).isFalse();
 
-        change(editor -> editor.cancelDrain("eu-4"));
+        change(editor -> editor.cancelDrain("eu-4", List.of()));
         assertThat(catalog.topology().nodeStates()).isEmpty();
     }
 

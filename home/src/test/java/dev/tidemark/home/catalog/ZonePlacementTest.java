@@ -105,6 +105,19 @@ class ZonePlacementTest extends PlacementFixture {
     }
 
     @Test
+    void movesTheCopiesOffALostNodeThatRunsWithAFailedDisk() {
+        createZones("abc");
+        createIndex("items", 3, 1);
+        capacity = new RegionCapacity(Map.of("eu-1", new DiskUsage(0, 0, 0, true)), 0, 10);
+        loseNodes("eu-1");
+        downNodes.clear();
+
+        reconcileFully();
+
+        assertThat(countCopiesByNode()).isEqualTo(Map.of("eu-2", 3L, "eu-3", 3L));
+    }
+
+    @Test
     void movesNoCopyToANodeWithoutDiskSpace() {
         createZones("abcd");
         createIndex("items", 4, 0);

@@ -31,6 +31,13 @@ class LeaderConnectivityTest {
                 .isEmpty();
     }
 
+    @Test
+    void ignoresAnUnreachableLogNodeThatIsNoMember() {
+        Outages outages = new Outages(List.of("log0", "successor"), List.of());
+
+        assertThat(findSuccessors(NO_OUTAGE, outages, outages)).containsExactly("log1", "log2");
+    }
+
     private static List<String> findSuccessors(Outages leader, Outages firstFollower, Outages secondFollower) {
         List<MemberStatus> answers = GROUP.founders().stream()
                 .map(id -> new MemberStatus(

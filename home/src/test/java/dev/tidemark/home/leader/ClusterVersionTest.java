@@ -80,10 +80,19 @@ class ClusterVersionTest {
     @Test
     void risesBeforeTheFirstIndexAlthoughSomeMembersHaveNeverConnected() {
         home = new SimulatedHome(1, Map.of(), null);
+        home.getMemberVersions().markAsFounder();
         announceBuild("us-1", LATEST);
         assertThat(awaitCommittedVersion()).isEqualTo(V0_3);
 
         assertThat(home.createIndex("items", "{}").catalog().clusterVersion()).isEqualTo(LATEST);
+    }
+
+    @Test
+    void awaitsDisconnectedMembersOfAnUpgradedClusterWithoutIndexes() {
+        home = new SimulatedHome(1, Map.of(), null);
+        announceBuild("us-1", LATEST);
+
+        assertThat(home.createIndex("items", "{}").catalog().clusterVersion()).isEqualTo(V0_3);
     }
 
     @Test

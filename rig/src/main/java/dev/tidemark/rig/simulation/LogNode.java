@@ -91,7 +91,8 @@ final class LogNode implements ReplicatedLog, DocumentReader {
                 .onRequest(
                         ReadinessProbe.class,
                         process,
-                        (_, _) -> CompletableFuture.completedFuture(new ReadinessProbe.Readiness(isRecovered())));
+                        (_, _) ->
+                                CompletableFuture.completedFuture(new ReadinessProbe.Readiness(isRecovered(), false)));
     }
 
     String getName() {
@@ -128,6 +129,9 @@ final class LogNode implements ReplicatedLog, DocumentReader {
         applyEntries();
         leadingTerm = term;
         channel.setLeader(true);
+        if (getApplied().seqNo() == 0) {
+            context.membership().getVersions().markAsFounder();
+        }
         Executor workers = task -> process.schedule(drawDelay(2), task);
         leaderService.startTerm(
                 new LeaderTerm(

@@ -41,8 +41,8 @@ final class LeaderMaintenance {
     private List<MemberId> pendingMembers = List.of();
     private long lastPollNanos;
 
-    /** The highest term of an inactive node in the last round, until {@link #maintainGroup} has handled it. */
-    private long inactiveNodeTerm;
+    /** The highest term in the last round, until {@link #maintainGroup} has handled it. */
+    private long highestReportedTerm;
 
     /** The nodes that no member listed in the last round of this term, during which no change was in progress. */
     private volatile Set<String> formerMembers = Set.of();
@@ -90,12 +90,13 @@ final class LeaderMaintenance {
     }
 
     void maintainGroup(RatisMember member) throws IOException {
-        // No node joins while one reports a later term than the leader, and an inactive node sends no Raft message.
-        long reportedTerm = inactiveNodeTerm;
-        inactiveNodeTerm = 0;
+        // No node joins while one reports a later term than the leader. An inactive node sends no Raft message, and
+        // Ratis ignores the term of a node that it is admitting.
+        long reportedTerm = highestReportedTerm;
+        highestReportedTerm = 0;
         if (reportedTerm > member.getTerm()) {
-            LOG.info("stepping down, because an inactive log node has term {}", reportedTerm);
-            member.raiseTerm(reportedTerm, "term of an inactive node");
+            LOG.info("stepping down, because a log node has term {}", reportedTerm);
+            member.raiseTerm(reportedTerm, "term in a status");
         }
         TermAppends led = driver.getLeaderTerm();
         if (led != null && !led.hasEnded()) {
@@ -127,7 +128,7 @@ final class LeaderMaintenance {
                         context, incarnations, logNodes, member.getIdentity(), member.listAppliedMembers())
                 .thenAcceptAsync(
                         round -> {
-                            inactiveNodeTerm = led.hasEnded() ? 0 : round.findHighestInactiveTerm(member.getIdentity());
+                            highestReportedTerm = led.hasEnded() ? 0 : round.findHighestTerm(member.getIdentity());
                             lastRound = new LeaderRound(round, System.nanoTime());
                             SpareFence.sendFences(context, round);
                             failoverDelayed = followerLag.pollFailoverDelayed(

@@ -205,6 +205,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             stopServer();
             LOG.info("founding group {} with the members {}", group.id(), group.founders());
             storage.writeIdentity(MemberIdentity.ofMember(id, group));
+            context.membership().getVersions().markAsFounder();
             openDisk();
         });
     }

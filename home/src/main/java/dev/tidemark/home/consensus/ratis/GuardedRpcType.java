@@ -170,7 +170,9 @@ public final class GuardedRpcType implements RpcType {
                 throw new IOException(voter + " is not responsive");
             }
             try {
-                return VoteConnections.requestVote(services, request);
+                RequestVoteReplyProto reply = VoteConnections.requestVote(services, request);
+                hooks.guard().checkVoteReply(request);
+                return reply;
             } finally {
                 onVoteEnded.run();
             }

@@ -25,6 +25,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ final class MemberGuard {
     private final MemberAckMarker ackMarker;
     private final Function<LogPosition, CompletableFuture<Boolean>> syncWaiter;
     private final Supplier<LogPosition> appliedPosition;
+    private final PreVoteTracker preVotes;
     private volatile @Nullable VoteLowerBounds floors;
     private volatile boolean blocked;
     private volatile @Nullable String historyConflict;
@@ -54,7 +56,9 @@ final class MemberGuard {
             RaftGroupId groupId,
             MemberAckMarker ackMarker,
             Function<LogPosition, CompletableFuture<Boolean>> syncWaiter,
-            Supplier<LogPosition> appliedPosition) {
+            Supplier<LogPosition> appliedPosition,
+            PreVoteTracker preVotes) {
+        this.preVotes = preVotes;
         this.appliedPosition = appliedPosition;
         this.syncWaiter = syncWaiter;
         this.ackMarker = ackMarker;
@@ -158,12 +162,30 @@ final class MemberGuard {
         }
         if (reply.getServerReply().getSuccess()) {
             contactNanos = System.nanoTime();
+            if (request.getPreVote()) {
+                preVotes.recordGrant(isPreferredCandidate(division, request), contactNanos);
+            } else {
+                preVotes.recordElection();
+            }
         }
         // A candidate ignores a voter that reports an empty log, as it may have lost entries. The log floor covers
         // those.
         return current.log().equals(LogPosition.NONE)
                 ? reply
                 : reply.toBuilder().clearLastEntry().build();
+    }
+
+    /** The candidate of a granted pre-vote has at least the log of this member. Between equal logs, the lower id is preferred. */
+    private boolean isPreferredCandidate(RaftServer.Division division, RequestVoteRequestProto request) {
+        return UnknownCandidateVote.isBehind(division, TermIndex.valueOf(request.getCandidateLastEntry()))
+                || request.getServerRequest().getRequestorId().toStringUtf8().compareTo(peerId.toString()) < 0;
+    }
+
+    /** Checks the reply to a vote request that this member has sent. */
+    void checkVoteReply(RequestVoteRequestProto request) throws IOException {
+        if (request.getPreVote() && preVotes.isYielding(System.nanoTime())) {
+            throw new IOException(peerId + " yields to a simultaneous candidate");
+        }
     }
 
     synchronized CompletableFuture<AppendEntriesReplyProto> appendEntries(
@@ -174,6 +196,7 @@ final class MemberGuard {
         }
         checkHistory(request);
         contactNanos = System.nanoTime();
+        preVotes.recordElection();
         recordLeaderCommit(request);
         ackMarker.recordAcknowledgement(request.getLeaderTerm(), LogPosition.NONE);
         // Without a previous entry, Ratis would commit a local entry that it has not matched against the leader's.

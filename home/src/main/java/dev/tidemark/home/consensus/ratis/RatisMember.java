@@ -80,6 +80,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
     private final MemberAckMarker ackMarker;
     private final RaftTimeouts timeouts;
     private final MemberGuard guard;
+    private final PreVoteTracker preVotes;
     private final LeaderWatchdog watchdog;
     private final CommitLagTracker lagTracker;
     private final VoteConnections voteConnections;
@@ -136,7 +137,8 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
 
         RaftPeerId peerId = RaftPeerId.valueOf(identity.id().toString());
         RaftGroupId groupId = RaftGroupId.valueOf(group.id());
-        guard = new MemberGuard(peerId, groupId, ackMarker, this::awaitSynced, driver::getAppliedPosition);
+        preVotes = new PreVoteTracker(timeouts::getElectionTimeout);
+        guard = new MemberGuard(peerId, groupId, ackMarker, this::awaitSynced, driver::getAppliedPosition, preVotes);
         watchdog = new LeaderWatchdog(context, timeouts);
         lagTracker = new CommitLagTracker(timeouts::getElectionTimeout);
         stateMachine = new RatisStateMachine(driver, durablePosition, this);
@@ -245,7 +247,8 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
                 appenders.stream().map(FollowerAppender::getFollower).toList());
         voteConnections.maybeProbeMembers(context.endpoint()::isResponsive);
         if (!campaignDeferred
-                && watchdog.pollCampaign(findLeader().orElse(null), guard.getContactNanos())
+                && (watchdog.pollCampaign(findLeader().orElse(null), guard.getContactNanos())
+                        || preVotes.isCampaignOverdue(System.nanoTime()))
                 && getVoteLowerBounds() != null) {
             LeaderWatchdog.startPreVote(division);
         }
@@ -538,6 +541,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
 
     private Runnable startVoteRequest(RequestVoteRequestProto request) {
         voteRequestCount.incrementAndGet();
+        preVotes.recordCampaign();
         return electionBackoff.startRequest(request.getPreVote());
     }
 

@@ -51,8 +51,8 @@ final class UnknownCandidateVote {
         }
     }
 
-    /** Only a longer log can hold a configuration that this member lacks. */
-    private static boolean isBehind(RaftServer.Division division, TermIndex candidateLog) {
+    /** Returns whether {@code candidateLog} is longer than this member's. Only then can it hold a configuration that this member lacks. */
+    static boolean isBehind(RaftServer.Division division, TermIndex candidateLog) {
         return Optional.ofNullable(division.getRaftLog().getLastEntryTermIndex())
                 .or(() -> Optional.ofNullable(division.getStateMachine().getLatestSnapshot())
                         .map(SnapshotInfo::getTermIndex))

@@ -68,6 +68,7 @@ public final class LogCluster implements AutoCloseable {
     private final Map<String, Node> nodes = new ConcurrentSkipListMap<>();
     private final Map<String, InProcessEndpoint> endpoints = new ConcurrentHashMap<>();
     private final Set<String> isolatedNodes = ConcurrentHashMap.newKeySet();
+    private final Set<Set<String>> cutLinks = ConcurrentHashMap.newKeySet();
     private volatile Set<String> separatedNodes = Set.of();
     private final List<ListStateMachine> stateMachines = new CopyOnWriteArrayList<>();
     private final Set<Long> acknowledgedValues = ConcurrentHashMap.newKeySet();
@@ -223,7 +224,16 @@ public final class LogCluster implements AutoCloseable {
         separatedNodes = names;
     }
 
+    void cutLink(String node, String otherNode) {
+        cutLinks.add(Set.of(node, otherNode));
+    }
+
+    void reconnectNode(String name) {
+        isolatedNodes.remove(name);
+    }
+
     public void healPartition() {
+        cutLinks.clear();
         separatedNodes = Set.of();
         isolatedNodes.clear();
     }
@@ -352,6 +362,7 @@ public final class LogCluster implements AutoCloseable {
     private boolean isReachable(String source, String destination) {
         return source.equals(destination)
                 || !(separatedNodes.contains(source) != separatedNodes.contains(destination)
+                        || cutLinks.contains(Set.of(source, destination))
                         || isolatedNodes.contains(source)
                         || isolatedNodes.contains(destination));
     }

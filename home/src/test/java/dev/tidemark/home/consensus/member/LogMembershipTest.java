@@ -225,6 +225,23 @@ class LogMembershipTest {
         }
     }
 
+    @Test
+    void admitsAFollowingNodeWithALaterTerm(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.addNodeSpec("log3");
+            Node joining = cluster.startNode("log3");
+            await().until(() -> cluster.getStatus("log3").activity() == MemberStatus.Activity.FOLLOWING);
+            long laterTerm = cluster.getStatus(cluster.awaitLeader().name()).term() + 1_000;
+            cluster.findMember("log3").orElseThrow().raiseTerm(laterTerm, "test");
+
+            publishTopology(cluster, 1);
+
+            await().until(joining.log()::isRecovered);
+            cluster.assertConverged();
+        }
+    }
+
     /** Returns the activity of {@code log0} after a fence from the leader of another restored group. */
     private static MemberStatus.Activity sendFence(LogCluster cluster, Path directory, long resumeSeqNo)
             throws IOException {

@@ -9,6 +9,7 @@ import dev.tidemark.home.consensus.MemberAckMarker;
 import dev.tidemark.home.consensus.VoteLowerBounds;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +32,14 @@ class MemberGuardTest {
     private static final VoteLowerBounds FLOORS = new VoteLowerBounds(5, new LogPosition(4, 100));
 
     private CompletableFuture<Boolean> syncResult = CompletableFuture.completedFuture(true);
+    private final PreVoteTracker preVotes = new PreVoteTracker(() -> Duration.ofHours(1));
     private final MemberGuard guard = new MemberGuard(
             RaftPeerId.valueOf("log0_new"),
             GROUP_ID,
             new MemberAckMarker(Settings.DEFAULTS),
             _ -> syncResult,
-            () -> LogPosition.NONE);
+            () -> LogPosition.NONE,
+            preVotes);
     private final List<AppendEntriesRequestProto> forwardedRequests = new ArrayList<>();
     private final List<CompletableFuture<AppendEntriesReplyProto>> serverReplies = new ArrayList<>();
     private final RaftServer server = (RaftServer) Proxy.newProxyInstance(
@@ -110,6 +113,30 @@ class MemberGuardTest {
         guard.admitMember(FLOORS);
         var _ = guard.appendEntries(server, createAppend("log0_new", 5));
         assertThat(forwardedRequests.getFirst().getLeaderCommit()).isEqualTo(-1);
+    }
+
+    @Test
+    void discardsThePreVoteRepliesOnlyWhileAPreferredCandidateCampaigns() throws IOException {
+        guard.admitMember(FLOORS);
+        RequestVoteRequestProto preVote =
+                createVote(6, 4, 100).toBuilder().setPreVote(true).build();
+        preVotes.recordGrant(false, System.nanoTime());
+        guard.checkVoteReply(preVote);
+
+        preVotes.recordGrant(true, System.nanoTime());
+        assertThatThrownBy(() -> guard.checkVoteReply(preVote)).hasMessageContaining("yields");
+        guard.checkVoteReply(createVote(6, 4, 100));
+
+        var _ = guard.appendEntries(server, createAppend("log0_new", 5));
+        guard.checkVoteReply(preVote);
+    }
+
+    @Test
+    void yieldsOnlyOnceToACandidateThatNeverWins() throws IOException {
+        preVotes.recordGrant(true, System.nanoTime() - Duration.ofHours(2).toNanos());
+        preVotes.recordGrant(true, System.nanoTime());
+
+        guard.checkVoteReply(createVote(6, 4, 100).toBuilder().setPreVote(true).build());
     }
 
     private static RequestVoteRequestProto createVote(long term, long lastTerm, long lastIndex) {
