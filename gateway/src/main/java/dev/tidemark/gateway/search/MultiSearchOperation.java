@@ -57,7 +57,8 @@ final class MultiSearchOperation {
     }
 
     private CompletableFuture<ResponseWriter> executeItem(Search search) {
-        return CompletableFuture.completedFuture(search)
+        return CompletableFuture.completedFuture(search.body())
+                .thenAccept(NeighborClauses::rejectInternalParameters)
                 .thenCompose(_ -> ComposedSearch.executeSearch(search, task, session, limits, responseByteCount))
                 .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof ApiException error
                         ? CompletableFuture.completedFuture(ResponseWriter.createErrorWriter(search.indexName(), error))

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.search;
 import static dev.tidemark.query.dsl.JsonQueries.addFilters;
 import static dev.tidemark.query.dsl.JsonQueries.createQuery;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -32,6 +33,21 @@ final class NeighborClauses {
     /** Returns whether {@code body} may have a clause, and every index node understands a rewritten one. */
     static boolean isRewritable(JsonNode body, ReadSession session) {
         return session.getCatalog().supports(ClusterVersion.V0_5) && body.findValue(QUERY_TYPE) != null;
+    }
+
+    /** Throws status 400 if a clause of a client's {@code body} has a parameter that only a gateway may add. */
+    static void rejectInternalParameters(JsonNode body) {
+        for (JsonNode match : body.findValues(QUERY_TYPE)) {
+            for (JsonNode parameters : match) {
+                for (String key : List.of(NeighborRequest.EXACT_KEY, NeighborRequest.NEIGHBORS_KEY)) {
+                    if (parameters.has("k") && parameters.has(key)) {
+                        throw new ApiException(
+                                400, "parsing_exception", "[" + QUERY_TYPE + "] does not support [" + key + "]");
+                    }
+                }
+            }
+            rejectInternalParameters(match);
+        }
     }
 
     /** Returns a copy of {@code body} whose clauses find the nearest documents, on every replica. */

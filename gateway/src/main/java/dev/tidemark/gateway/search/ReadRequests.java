@@ -27,6 +27,7 @@ final class ReadRequests {
     /** {@code bytes} is the text of {@code body}, if that is known. */
     static Search parseSearch(
             @Nullable String indexName, Map<String, String> urlParameters, ObjectNode body, byte @Nullable [] bytes) {
+        NeighborClauses.rejectInternalParameters(body);
         if (urlParameters.isEmpty() && !body.isEmpty() && bytes != null) {
             return new Search(ReadParameters.requireSingleIndex(indexName), body, bytes, Shape.SEARCH, false, false);
         }
@@ -61,6 +62,7 @@ final class ReadRequests {
         JsonObjectReader reader = new JsonObjectReader(body, "count", "parsing_exception");
         reader.findNode("query");
         reader.rejectUnreadKeys();
+        NeighborClauses.rejectInternalParameters(body);
         body.put("size", 0).put("track_total_hits", true);
         return new Search(
                 ReadParameters.requireSingleIndex(indexName),
