@@ -2,7 +2,7 @@
 
 ## Mappings
 
-An existing index keeps its mappings; values are also converted for the new fields of a rebuild that the region does not serve yet, and only checked for its changed fields. Otherwise `load` proposes mappings from the first 10,000 rows, prints them and
+An existing index keeps its mappings; values are also converted for the new fields of a rebuild that the region does not serve yet, and only checked for its changed fields. A field that either generation maps as a string keeps its text. Otherwise `load` proposes mappings from the first 10,000 rows, prints them and
 creates the index. `--type FIELD=TYPE` sets one field's type, `--mappings FILE` replaces the whole proposal, and
 `--shards N` sets the shard count.
 

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs {@code load} against a gateway that gives a fixed sequence of responses. */
 class LoadRetryTest {
@@ -64,6 +66,17 @@ class LoadRetryTest {
                 "200 {'items': {'mappings': {}, 'target_mappings': {'properties': {'price': {'type': 'double'}}}}}";
         List<String> bodies = loadRows("id;price\n1;1.250,5\n", mappings, createSavedResponse(5), "200 {}");
         assertThat(bodies.get(1)).contains("\"price\":1250.5");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"keyword, double", "double, keyword", "scaled_float, text"})
+    void keepsTheTextOfAFieldThatEitherGenerationMapsAsAString(String servingType, String targetType)
+            throws IOException {
+        String mappings = """
+                200 {'items': {'mappings': {'properties': {'size': {'type': '%s'}}},
+                  'target_mappings': {'properties': {'size': {'type': '%s'}}}}}""".formatted(servingType, targetType);
+        List<String> bodies = loadRows("id;size\n1;1.10\n", mappings, createSavedResponse(5), "200 {}");
+        assertThat(bodies.get(1)).contains("\"size\":\"1.10\"");
     }
 
     private static String createSavedResponse(int seqNo) {

@@ -69,7 +69,10 @@ final class SourceConverter {
         }
         // An object has no field type, and the inside of a nested field may have one that is not indexed.
         FieldType type = FieldType.findType(typeName).orElse(null);
-        if (type != null && isFirstMapping) {
+        if (type == FieldType.KEYWORD || type == FieldType.TEXT) {
+            // Either generation of a rebuild may be the one that remains, so the source keeps the text for both.
+            convertersByPath.remove(path);
+        } else if (type != null && isFirstMapping) {
             addConverter(path, type, mapping);
         }
         if (type == FieldType.GEO_POINT && file.isCsv()) {
