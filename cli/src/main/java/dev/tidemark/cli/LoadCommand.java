@@ -236,7 +236,7 @@ final class LoadCommand implements Callable<Integer> {
         for (Document document = reader.readDocument(rejectionConsumer);
                 document != null;
                 document = reader.readDocument(rejectionConsumer)) {
-            output.println(document.source());
+            output.println(LiveDisplay.escapeJsonControls(document.source().toString()));
         }
         return rejectedCount.get();
     }

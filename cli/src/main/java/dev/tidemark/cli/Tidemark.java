@@ -16,6 +16,8 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -51,6 +53,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ResumeWritesCommand.class,
         })
 public final class Tidemark {
+    private static final Pattern ARGUMENT_NAME = Pattern.compile("[a-z-]+(?==|$)");
+
     private Tidemark() {}
 
     public static void main(String[] arguments) {
@@ -97,13 +101,24 @@ public final class Tidemark {
     private static int reportUsageError(ParameterException failure) {
         CommandLine command = failure.getCommandLine();
         PrintWriter errorOutput = command.getErr();
-        printError(errorOutput, String.valueOf(failure.getMessage()));
+        printError(
+                errorOutput,
+                failure instanceof UnmatchedArgumentException unmatched
+                        ? describeUnmatchedArgument(unmatched)
+                        : String.valueOf(failure.getMessage()));
         if (command.getSubcommands().isEmpty()) {
             errorOutput.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for the options.");
         } else if (!UnmatchedArgumentException.printSuggestions(failure, errorOutput)) {
             command.usage(errorOutput);
         }
         return ExitCode.USAGE;
+    }
+
+    /** Quotes only the name of an option or a command, because a value may be a key. */
+    private static String describeUnmatchedArgument(UnmatchedArgumentException failure) {
+        Matcher name = ARGUMENT_NAME.matcher(failure.getUnmatched().getFirst());
+        return (failure.isUnknownOption() ? "Unknown option" : "Unexpected argument")
+                + (name.lookingAt() ? ": '" + name.group() + "'" : "");
     }
 
     /** Prints the message of an expected failure, and the stack trace of any other. */

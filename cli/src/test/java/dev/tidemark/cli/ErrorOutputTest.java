@@ -30,11 +30,27 @@ class ErrorOutputTest {
     @CsvSource({
         "1, https://user:SECRET@127.0.0.1:1",
         "1, user:SECRET@127.0.0.1:1",
+        "1, http://127.0.0.1:1/?api_key=SECRET",
+        "1, http://127.0.0.1:1#SECRET",
+        "1, localhost:1?api_key=SECRET",
         "2, https://user:SECRET^@127.0.0.1:1"
     })
     void omitsTheKeyOfARefusedUrl(int expectedExitCode, String url) {
         assertThat(runCommand(expectedExitCode, "status --url " + url))
                 .contains("expected a URL")
                 .doesNotContain("SECRET");
+    }
+
+    @ParameterizedTest
+    @CsvSource(quoteCharacter = '`', textBlock = """
+            status --url http://127.0.0.1:1 --api-key SECRET, Unknown option: '--api-key'
+            status --url http://127.0.0.1:1 --api-key=SECRET, Unknown option: '--api-key'
+            status --url http://127.0.0.1:1 -kSECRET, Unknown option
+            status --url http://127.0.0.1:1 https://user:SECRET@127.0.0.1:1, Unexpected argument
+            status --urll https://user:SECRET@127.0.0.1:1, --url
+            stauts --url https://user:SECRET@127.0.0.1:1, Unexpected argument: 'stauts'
+            """)
+    void omitsTheValuesOfUnmatchedArguments(String command, String expectedMessage) {
+        assertThat(runCommand(2, command)).contains(expectedMessage).doesNotContain("SECRET");
     }
 }

@@ -4,6 +4,7 @@ import java.io.Console;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -12,6 +13,10 @@ import tools.jackson.databind.JsonNode;
  */
 public final class LiveDisplay {
     private static final int BAR_WIDTH = 24;
+
+    /** The control characters that a JSON string may have unescaped, and unpaired surrogates. */
+    private static final Pattern UNPRINTABLE_JSON_CHARACTER = Pattern.compile("[\\x7f-\\x9f\\p{Cs}]");
+
     private static final Duration PLAIN_INTERVAL = Duration.ofSeconds(2);
     private static final String DISABLE_WRAPPING = "\033[?7l";
     private static final String ENABLE_WRAPPING = "\033[?7h";
@@ -74,6 +79,13 @@ public final class LiveDisplay {
     /** Keeps text from a file or a server from controlling the terminal. */
     public static String escapeControls(String text) {
         return text.replaceAll("\\p{Cc}", "?");
+    }
+
+    /** As {@link #escapeControls}, but the result is JSON of the same value. */
+    public static String escapeJsonControls(String json) {
+        return UNPRINTABLE_JSON_CHARACTER
+                .matcher(json)
+                .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
     }
 
     public static String formatLag(JsonNode lagMillis) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.tools.LiteralJson;
+import dev.tidemark.tools.LiveDisplay;
 import dev.tidemark.tools.changes.FeedPosition.DocumentRange;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
@@ -136,7 +137,10 @@ public final class FeedReader {
 
     /** A source keeps its white space. JSON has no line break inside a string. */
     private static String formatLine(JsonNode change) {
-        return Json.MAPPER.writeValueAsString(change).replace('\n', ' ').replace('\r', ' ') + "\n";
+        return LiveDisplay.escapeJsonControls(Json.MAPPER.writeValueAsString(change))
+                        .replace('\n', ' ')
+                        .replace('\r', ' ')
+                + "\n";
     }
 
     private JsonNode fetchChanges(String parameters) throws IOException {

@@ -72,10 +72,12 @@ final class ConnectionPool {
         boolean secure = "https".equals(gateway.getScheme());
         if (gateway.getHost() == null
                 || gateway.getUserInfo() != null
+                || gateway.getQuery() != null
+                || gateway.getFragment() != null
                 || !(secure || "http".equals(gateway.getScheme()))) {
             throw new IllegalArgumentException("expected a URL such as http://127.0.0.1:9200, got "
-                    + (gateway.toString().contains("@")
-                            ? "one with [@]; pass the API key in TIDEMARK_API_KEY"
+                    + (gateway.toString().matches(".*[@?#].*")
+                            ? "one with [@], [?] or [#]; pass the API key in TIDEMARK_API_KEY"
                             : "[" + gateway + "]"));
         }
         this.loop = loop;
