@@ -10,6 +10,10 @@
  * Checked: the write is committed at most once; exactly once if it was reported as saved; never if it was reported as
  * refused; and it is not sequenced after the gateway's timeout has ended.
  *
+ * With LEASES (LeaseIssuer, LeaseRules), the gateway may stop vouching for the write: it dies, its client disconnects, or its
+ * key is revoked. Another request may delete the document at any time. Also checked: the write is not sequenced after a delete
+ * that followed that moment, nor a lease's duration after it.
+ *
  * Parameters: EPOCHS leaders; SENDS transmissions. The model assumes that a deadline on the leader's clock passes no
  * later than the gateway's timeout ends.
  *
@@ -22,6 +26,8 @@
  *   NO_RESENT_TABLE    a leader forgets its answer to a resent request before the deadline
  *   QUEUE_EXPIRED      a first transmission that arrives after its deadline runs, so that a resent one can join it
  *   NO_DEADLINE        a leader sequences a write after its deadline
+ *   NO_LEASE_POSITION  a leader lets a valid lease recreate a document whose delete the gateway has not seen
+ *   NO_LEASE_DEADLINE  a lease lasts from its arrival, so a delayed one is valid
  */
 #ifndef EPOCHS
 #define EPOCHS 3
@@ -34,9 +40,13 @@ mtype = { NONE, QUEUED, SEQUENCED, REFUSING, SAVED, REFUSED, UNKNOWN };
 #define IS_RUNNING(state) (state == QUEUED || state == SEQUENCED || state == REFUSING)
 #define NO_SEND 255
 
+/* A lease on its way is renewed by overwriting it, which is as if the older one were lost. */
+typedef Lease { bool valid; bool follows_delete };
+
 /* The state is that of the execution which the transmission started at the leader of executor. */
 typedef Transmission {
-  byte epoch; byte unconfirmed_epochs; bool in_transit; byte executor; mtype state = NONE; byte answered_by = NO_SEND
+  byte epoch; byte unconfirmed_epochs; bool in_transit; byte executor; mtype state = NONE; byte answered_by = NO_SEND;
+  Lease lease
 };
 Transmission sends[SENDS];
 
@@ -51,12 +61,47 @@ bool timed_out;
 mtype reported = NONE;
 byte commit_count;
 
+Lease renewal;
+bool abandoned, lease_duration_elapsed;
+bool deleted, deleted_after_abandonment, gateway_knows_delete;
+
+#ifndef LEASES
+#define IS_LEASED(s) true
+#elif defined(NO_LEASE_POSITION)
+#define IS_LEASED(s) sends[s].lease.valid
+#else
+#define IS_LEASED(s) (sends[s].lease.valid && (!deleted || sends[s].lease.follows_delete))
+#endif
+
 inline choose(variable, maximum) {
   variable = 0;
   do
   :: variable < maximum -> variable++
   :: break
   od
+}
+
+inline issue_lease(issued) {
+  issued.valid = true;
+  issued.follows_delete = gateway_knows_delete
+}
+
+inline advance_leases() {
+  if
+  :: !abandoned && reported == NONE -> issue_lease(renewal)
+  :: renewal.valid && send_count > 0 ->
+     choose(s, send_count - 1);
+     sends[s].lease.valid = true;
+     sends[s].lease.follows_delete = renewal.follows_delete
+  :: abandoned = true
+  :: !deleted -> deleted = true; deleted_after_abandonment = abandoned
+  :: gateway_knows_delete = deleted
+  :: lease_duration_elapsed = abandoned;
+#ifndef NO_LEASE_DEADLINE
+     renewal.valid = false;
+#endif
+     for (i : 0 .. SENDS - 1) { sends[i].lease.valid = false }
+  fi
 }
 
 inline commit_record(s) {
@@ -126,11 +171,12 @@ inline advance_transmission(s) {
      receive_transmission(s, e)
   :: sends[s].state == QUEUED -> sends[s].state = REFUSING
 #ifdef NO_DEADLINE
-  :: sends[s].state == QUEUED ->
+  :: sends[s].state == QUEUED && IS_LEASED(s) ->
 #else
-  :: sends[s].state == QUEUED && !leaders[e].expired ->
+  :: sends[s].state == QUEUED && IS_LEASED(s) && !leaders[e].expired ->
 #endif
      assert(!timed_out);
+     assert(!deleted_after_abandonment && !lease_duration_elapsed);
      sends[s].state = SEQUENCED
   :: sends[s].state == SEQUENCED && e == current_epoch -> commit_record(s)
   :: sends[s].state == REFUSING && e == current_epoch -> sends[s].state = REFUSED
@@ -154,7 +200,10 @@ inline elect_leader() {
 inline advance_gateway() {
   s = (waiting -> sends[send_count - 1].answered_by : NO_SEND);
   if
-  :: !waiting && send_count < SENDS ->
+  :: !waiting && send_count < SENDS && !abandoned ->
+#ifdef LEASES
+     issue_lease(sends[send_count].lease);
+#endif
      choose(sends[send_count].epoch, current_epoch);
      sends[send_count].unconfirmed_epochs = unconfirmed_epochs;
      sends[send_count].in_transit = true;
@@ -181,6 +230,9 @@ active proctype System() {
        :: current_epoch < EPOCHS - 1 -> elect_leader()
        :: choose(e, current_epoch); leaders[e].expired = true
        :: choose(e, current_epoch); leaders[e].lost_receipts = true
+#ifdef LEASES
+       :: advance_leases()
+#endif
        fi;
        assert(commit_count <= 1);
        assert(reported != SAVED || commit_count == 1);

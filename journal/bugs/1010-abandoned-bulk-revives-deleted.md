@@ -1,6 +1,6 @@
 # 1010. An abandoned bulk executed after the feed's later, confirmed delete
 
-**Found by** an independent model tester of clients. **Open if the gateway dies.**
+**Found by** an independent model tester of clients. **Open for a window of about 100 ms.**
 
 **How it showed.** A feed's bulk waited in home's low-priority queue. The feed ended, resumed a second later, repeated those items, and deleted a listing. The first bulk then revived it. With Flink, a pause of one gateway left 50 sold listings live.
 
@@ -9,12 +9,34 @@
 **Fix.** Every 50 ms, a gateway looks for pending requests whose connection is closed, or whose key is revoked. It sends them no more, and asks home to give 429 to their waiting items. For home that is one more cause of a refusal, like the queue timeout,
 so the resend protocol is unchanged. The request id travels in a timestamp request, which 0.4.0 answers as before. A write that waits at a paused gateway is covered by [156](156-abandoned-delete-at-paused-gateway.md).
 
-**What remains.** A gateway that is killed, paused or cut off cancels nothing, so its queued bulk can execute within `write.queue_timeout`. Neither is a request cancelled in its first 250 ms, or a single write that shares a request with a connected client's.
-A feed with external versions is not affected. The manual tells other feeds to wait for `timeout`.
+**Tests.** `BulkRefusalOrderTest.refusesTheWaitingItemsOfACancelledRequest`, `DeleteByQueryTest.cancelsAWaitingBulkWhoseClientDisconnects`.
 
-**Considered, not built.** The leader could cancel the requests of a gateway that stops answering heartbeats. That would refuse the bulks of a gateway that is only slow, and there was no time to test it under load. Refusing every write that a later one has overtaken would
-starve a job on a frequently written id. Making the later write wait would put normal writes behind a job.
+## A gateway that cannot cancel
 
-**Tests.** `BulkRefusalOrderTest.refusesTheWaitingItemsOfACancelledRequest`, `DeleteByQueryTest.cancelsAWaitingBulkWhoseClientDisconnects`. The tester's variant that kills the gateway is a race, which passed once; nothing was changed for it.
+A gateway that was killed, paused or cut off cancelled nothing. Neither was a request cancelled in its first 250 ms, or a single write that shared a request with a connected client's.
 
-**Cost.** One key lookup per pending request and interval. Not measured.
+**Fix.** Each request carries a `WriteLease`: a position that the gateway knew, and a deadline on the leader's clock, which is the round trip and 100 ms away. The gateway renews it every 50 ms while the client is connected and its key is valid.
+`LeaseRules` judges each write at the serial step:
+
+| the document since the lease's position | the write needs |
+| --- | --- |
+| Unchanged, or changed by the same request, or the write has a version or another condition | A lease that ended less than 1 s ago, for [920](920-revoked-key-waiting-write.md) |
+| Written by another request | A lease that has not ended |
+| Deleted by another request | A lease from after that delete |
+
+Otherwise the request waits for a renewal, until `write.queue_timeout`. A shared request returns that write to the gateway, which sends it alone if its client is connected. After a pause, a gateway renews nothing for 250 ms, because it has not yet read
+the closes of its connections. `models/write_resend.pml` checks the rules under `LEASES`.
+
+**What remains.** An abandoned write can still replace a later write other than a delete, if both take their positions within about 100 ms of the gateway's last renewal. The rule for deletes would close that,
+but then no writer of a counter's document could proceed unless each reserved the document for a round trip to its gateway. That allows four writes per second from a distant region.
+
+**Rejected.**
+
+- Refusing a write whose lease has ended. A gateway that is only slow would lose its bulks.
+- A lease that counts from its arrival. A paused leader finds old renewals in its socket (`NO_LEASE_DEADLINE`).
+- Making the later write wait, which puts normal writes behind a job.
+
+**Tests.** `WriteLeaseTest`, and the script `feed_abandoned_bulk_revives_deleted --kill-gateway`. `WriteLeaseTest.replacesNoWriteWithinItsLease` is the expected failure.
+
+**Cost.** Up to 20 small messages per second from each gateway with pending writes, and one key lookup per pending request and interval. An unversioned write that recreates an id just deleted through another gateway waits for one more round trip.
+The writes of a paused gateway wait for it after 1 s. Not measured. A gateway of 0.4.0 sends no lease, and a leader of 0.4.0 ignores it.

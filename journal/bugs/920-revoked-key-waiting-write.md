@@ -14,6 +14,13 @@
 
 **Cost.** One more key lookup for each transmission, and less coalescing with many keys. Not measured.
 
-**Limit.** Home knows no keys, so a write that waits there is cancelled in a [separate message](1010-abandoned-bulk-revives-deleted.md). A leader that this message does not reach, or a paused one, can still save the write within its `timeout`.
+## A write that has reached home
 
-**Expected failure.** `BulkRefusalOrderTest.savesNoWaitingItemOfARevokedKeyAtAnUnreachableLeader` shows the limit at an unreachable leader.
+Home knows no keys, so a leader that was paused or missed the cancellation could still save the write within its `timeout`.
+
+**Fix.** The leader executes a write only under a [lease](1010-abandoned-bulk-revives-deleted.md#a-gateway-that-cannot-cancel), which the gateway renews after checking the key. An administrative change has a lease too: the leader returns it unexecuted
+after that, and the gateway checks the key before it repeats the change. So a request takes its position at most about 1 s and one message's delay after a check of its key. No design in which gateways hold the keys avoids that delay.
+
+**Cost.** A change whose validation or transmission takes over 1 s is sent twice.
+
+**Tests.** `BulkRefusalOrderTest.savesNoWaitingItemOfARevokedKeyAtAnUnreachableLeader`, `WriteLeaseTest.savesNoWriteWhoseKeyWasRevokedWhileTheLeaderWasPaused`, `CatalogChangeResendTest.checksTheKeyOfAChangeAgainAfterItsLease`.

@@ -5,6 +5,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.WriteAuthorization;
 import dev.tidemark.protocol.home.WriteClassifier;
 import dev.tidemark.protocol.home.WriteClassifier.Ticket;
 import dev.tidemark.protocol.home.WriteOperation;
@@ -43,8 +44,6 @@ final class WriteForwarder {
     /** A write that has used this much of its timeout would shorten that of the others in its request. */
     private static final Duration MAX_COALESCED_DELAY = Duration.ofMillis(250);
 
-    private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
-
     private final WriteSender sender;
     private final EventLoop loop;
     private final WriteClassifier classifier;
@@ -81,7 +80,6 @@ final class WriteForwarder {
         lowPriorityCounter = context.metrics().counter("tidemark.write.low.priority");
         this.defaultTimeout = defaultTimeout;
         intervalEndNanos = loop.getNanoTime();
-        loop.schedulePeriodically(CANCELLATION_INTERVAL, sender::cancelUnauthorizedRequests);
     }
 
     CompletableFuture<List<WriteResult>> sendRequest(WriteRequest request, WriteOptions options) {
@@ -210,17 +208,35 @@ final class WriteForwarder {
         group.writesByKey.forEach((key, writes) -> sendCoalescedWrites(key.priority(), writes));
     }
 
-    /** One client that disconnects must not stop the writes of the others. */
-    private static void authorizeAnyWrite(List<SingleWrite> writes) {
-        for (SingleWrite write : writes.subList(1, writes.size())) {
-            try {
-                write.options().authorization().run();
-                return;
-            } catch (ApiException _) {
-                // If every write is refused, the first one's error is thrown below.
+    private record SharedAuthorization(List<SingleWrite> writes) implements WriteAuthorization {
+        /** One client that disconnects must not stop the writes of the others. */
+        @Override
+        public void authorizeRequest() {
+            for (SingleWrite write : writes.subList(1, writes.size())) {
+                try {
+                    write.options().authorization().authorizeRequest();
+                    return;
+                } catch (ApiException _) {
+                    // If every write is refused, the first one's error is thrown below.
+                }
             }
+            writes.getFirst().options().authorization().authorizeRequest();
         }
-        writes.getFirst().options().authorization().run();
+
+        /** Home returns the writes of a shared request whose lease has ended, and each is then judged alone. */
+        @Override
+        public boolean isAwaited() {
+            return writes.stream()
+                    .allMatch(write -> write.options().authorization().isAwaited());
+        }
+    }
+
+    private CompletableFuture<List<WriteResult>> repeatWriteAlone(SingleWrite write, WritePriority priority) {
+        return write.options().authorization().isAwaited()
+                ? transmitRequest(
+                        new WriteRequest(List.of(write.operation())).withPriority(priority), write.options(), List.of())
+                : CompletableFuture.completedFuture(
+                        createFailures(1, ApiException.rejected("the connection is closed")));
     }
 
     private void sendCoalescedWrites(WritePriority priority, List<SingleWrite> writes) {
@@ -230,17 +246,13 @@ final class WriteForwarder {
                 writes.stream().flatMap(write -> write.tickets().stream()).toList();
         transmitRequest(
                         request.withPriority(priority),
-                        writes.getFirst().options().withAuthorization(() -> authorizeAnyWrite(writes)),
+                        writes.getFirst().options().withAuthorization(new SharedAuthorization(writes)),
                         tickets)
                 .thenAccept(results -> {
                     for (int i = 0; i < results.size(); i++) {
                         SingleWrite write = writes.get(i);
                         if (results.get(i).equals(WriteResult.SEPARATE_REQUEST_REQUIRED)) {
-                            transmitRequest(
-                                            new WriteRequest(List.of(write.operation())).withPriority(priority),
-                                            write.options(),
-                                            List.of())
-                                    .thenAccept(write.results()::complete);
+                            repeatWriteAlone(write, priority).thenAccept(write.results()::complete);
                         } else {
                             write.results().complete(List.of(results.get(i)));
                         }

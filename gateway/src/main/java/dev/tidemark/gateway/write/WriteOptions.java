@@ -3,6 +3,7 @@ package dev.tidemark.gateway.write;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.gateway.http.RequestArrival;
 import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.protocol.home.WriteAuthorization;
 import dev.tidemark.protocol.home.WritePriority;
 import java.time.Duration;
 import java.util.Objects;
@@ -25,7 +26,7 @@ record WriteOptions(
         Supplier<Runnable> lowPriorityShare,
         long startNanos,
         String credentials,
-        Runnable authorization) {
+        WriteAuthorization authorization) {
     /** The value of the {@code refresh} parameter. Both kinds of refresh wait for the next read point. */
     enum Refresh {
         FALSE,
@@ -53,14 +54,22 @@ record WriteOptions(
                 request::reserveLowPriorityShare,
                 arrival.isDelayed() ? nowNanos - arrival.readDelay().toNanos() : nowNanos,
                 Objects.requireNonNullElse(request.findHeader("Authorization"), ""),
-                () -> authorizeWrites(request));
+                new ClientAuthorization(request));
     }
 
-    /** A client may close its connection right after a request, without abandoning it. */
-    private static void authorizeWrites(RestRequest request) {
-        request.authorizeRequest();
-        if (request.isDisconnected() && request.getArrival().isDelayed()) {
-            throw ApiException.rejected("the connection is closed");
+    private record ClientAuthorization(RestRequest request) implements WriteAuthorization {
+        /** A client may close its connection right after a request, without abandoning it. */
+        @Override
+        public void authorizeRequest() {
+            request.authorizeRequest();
+            if (request.isDisconnected() && request.getArrival().isDelayed()) {
+                throw ApiException.rejected("the connection is closed");
+            }
+        }
+
+        @Override
+        public boolean isAwaited() {
+            return !request.isDisconnected();
         }
     }
 
@@ -76,7 +85,7 @@ record WriteOptions(
                 refresh, timeout, priority, lowPriorityShare, newStartNanos, credentials, authorization);
     }
 
-    WriteOptions withAuthorization(Runnable newAuthorization) {
+    WriteOptions withAuthorization(WriteAuthorization newAuthorization) {
         return new WriteOptions(
                 refresh, timeout, priority, lowPriorityShare, startNanos, credentials, newAuthorization);
     }

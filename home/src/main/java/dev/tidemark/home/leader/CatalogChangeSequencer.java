@@ -83,7 +83,9 @@ final class CatalogChangeSequencer {
         if (term.loop().getNanoTime() - request.deadlineNanos() >= 0) {
             throw ApiException.unavailable("the change reached home after its [timeout]");
         }
-        if (request.timestamp().nanoTime() - fenceNanos < 0) {
+        Long leaseDeadlineNanos = request.leaseDeadlineNanos();
+        if (request.timestamp().nanoTime() - fenceNanos < 0
+                || (leaseDeadlineNanos != null && term.loop().getNanoTime() - leaseDeadlineNanos >= 0)) {
             return CompletableFuture.completedFuture(new Result(null, null, reserveTimestamp(requestId)));
         }
         fenceNanos = request.timestamp().nanoTime();

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a document unchanged during the deferred check of an update, whose result holds for one source only. A request reserves only the
@@ -26,6 +27,11 @@ final class DocumentReservations {
 
     boolean isReservedByOther(DocumentKey key, PendingRequest request) {
         return !waitersByKey.isEmpty() && waitersByKey.containsKey(key) && !reservationsByOwner.containsKey(request);
+    }
+
+    boolean ownsOtherDocument(@Nullable DocumentKey key, PendingRequest request) {
+        Reservation reservation = reservationsByOwner.isEmpty() ? null : reservationsByOwner.get(request);
+        return reservation != null && !reservation.key().equals(key);
     }
 
     void addWaiter(DocumentKey key, PendingRequest request) {

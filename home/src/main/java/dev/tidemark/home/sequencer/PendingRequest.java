@@ -3,6 +3,7 @@ package dev.tidemark.home.sequencer;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.home.write.SourceChecks;
 import dev.tidemark.protocol.home.WriteDelivery;
+import dev.tidemark.protocol.home.WriteLease;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
@@ -44,6 +45,7 @@ final class PendingRequest {
     private final CompletableFuture<List<WriteResult>> response = new CompletableFuture<>();
     private final long byteCount;
     private volatile SourceChecks sourceChecks = SourceChecks.NONE_RECORDED;
+    private @Nullable WriteLease lease;
     private boolean timedOut;
     private boolean cancelled;
     private int takenCount;
@@ -64,6 +66,7 @@ final class PendingRequest {
             long arrivalNanos) {
         this.flow = flow;
         this.delivery = delivery;
+        lease = request.lease();
         operations = request.operations();
         tickRequested = request.tickRequested();
         priority = request.getPriority();
@@ -184,8 +187,27 @@ final class PendingRequest {
         timedOut = true;
     }
 
-    boolean hasId(UUID requestId) {
-        return delivery.requestId().equals(requestId);
+    UUID getId() {
+        return delivery.requestId();
+    }
+
+    @Nullable
+    WriteLease findLease() {
+        return lease;
+    }
+
+    void setLease(WriteLease renewed) {
+        lease = renewed;
+    }
+
+    /** Returns whether an operation before {@code index} has the record at {@code seqNo}. */
+    boolean hasEarlierRecord(int index, long seqNo) {
+        for (int i = index - 1; i >= 0; i--) {
+            if (results[i].hasRecord() && results[i].seqNo() <= seqNo) {
+                return results[i].seqNo() == seqNo;
+            }
+        }
+        return false;
     }
 
     boolean isCancelled() {

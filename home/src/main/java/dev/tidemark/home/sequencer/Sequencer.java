@@ -14,6 +14,7 @@ import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.write.Resolution;
 import dev.tidemark.home.write.WriteSchema;
 import dev.tidemark.protocol.home.WriteDelivery;
+import dev.tidemark.protocol.home.WriteLease;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,7 @@ public final class Sequencer {
     private static final long MAX_RECENT_BYTES = FixedPool.RECENT_WRITES.getBytes();
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
     private static final Duration STORE_RETRY_DELAY = Duration.ofMillis(100);
-    private static final Duration ANALYSIS_WINDOW_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration SUSPENSION_POLL_INTERVAL = Duration.ofMillis(20);
 
     /** The requests with deferred checks share their threads in turns of this length. */
     private static final Duration DEFERRED_CHECK_QUANTUM = Duration.ofMillis(100);
@@ -116,6 +118,7 @@ public final class Sequencer {
     private final Timer totalLatency;
     private final RecentWrites recentWrites = new RecentWrites();
     private final DocumentReservations reservations = new DocumentReservations();
+    private final LeaseRules leaseRules;
     private final WritePreparer preparer;
     private final Set<PendingRequest> unanswered = new LinkedHashSet<>();
     private final AdmissionQueues queues;
@@ -138,6 +141,7 @@ public final class Sequencer {
                         + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
                 .toError());
         queues = new AdmissionQueues(flowControl, queueTimeout, timeoutResult, this::completeItem);
+        leaseRules = new LeaseRules(term.loop().scaleTimeout(WriteLease.GRACE_PERIOD.toNanos()));
         preparer = new WritePreparer(store, recentWrites);
         schema = new WriteSchema(proposer.getCatalog(), term.settings());
     }
@@ -171,7 +175,17 @@ public final class Sequencer {
 
     /** Gives 429 to the operations of that request which have not been sequenced. Its client may be repeating them elsewhere. */
     void cancelRequest(UUID requestId) {
-        unanswered.stream().filter(request -> request.hasId(requestId)).forEach(PendingRequest::markCancelled);
+        unanswered.stream().filter(request -> request.getId().equals(requestId)).forEach(PendingRequest::markCancelled);
+    }
+
+    void renewLeases(WriteLease.Renewal renewal) {
+        Set<Long> requestNumbers = Set.copyOf(renewal.requestNumbers());
+        for (PendingRequest request : unanswered) {
+            if (request.getId().getMostSignificantBits() == renewal.senderId()
+                    && requestNumbers.contains(request.getId().getLeastSignificantBits())) {
+                request.setLease(renewal.lease());
+            }
+        }
     }
 
     /** Runs only on arrival: a hold does not apply to the requests that are in flight when it begins. */
@@ -334,9 +348,15 @@ public final class Sequencer {
             return;
         }
         // Nothing else is sequenced between this check and the record, even if the process pauses there.
-        if (item.request().isExpired(term.loop().getNanoTime())) {
+        long nowNanos = term.loop().getNanoTime();
+        if (item.request().isExpired(nowNanos)) {
             completeItem(item, EXPIRED_RESULT);
             return;
+        }
+        DocumentState current = prepared.getLastResolvedState();
+        // The name of the operation's index is resolved at each attempt, and an alias may have moved.
+        if (reservations.ownsOtherDocument(key, item.request())) {
+            releaseDocument(item);
         }
         if (key != null && reservations.isReservedByOther(key, item.request())) {
             deferExpensiveWrite(item, _ -> reservations.addWaiter(key, item.request()));
@@ -365,10 +385,20 @@ public final class Sequencer {
             }
             case Resolution.StoreFailed _ ->
                 suspendRequest(item, _ -> term.loop().schedule(STORE_RETRY_DELAY, () -> resumeRequest(item.request())));
+            case Resolution.Changed _
+            when !leaseRules.permitsWrite(item, current, nowNanos) -> {
+                releaseDocument(item);
+                deferExpensiveWrite(
+                        item,
+                        _ -> resumeWhen(
+                                item.request(),
+                                () -> leaseRules.permitsWrite(
+                                        item, current, term.loop().getNanoTime())));
+            }
             case Resolution.Changed change
             when change.cost().excessStepCount() > 0 && !flowControl.admitsExcessSteps() -> {
                 releaseDocument(item);
-                deferExpensiveWrite(item, _ -> awaitAnalysisWindow(item.request()));
+                deferExpensiveWrite(item, _ -> resumeWhen(item.request(), flowControl::admitsExcessSteps));
             }
             case Resolution.Changed change -> {
                 proposer.prepareWrite(
@@ -429,14 +459,15 @@ public final class Sequencer {
         sequenceSlices();
     }
 
-    /** Resumes {@code request} once flow control admits its next record, or it has timed out. */
-    private void awaitAnalysisWindow(PendingRequest request) {
-        term.loop().schedule(ANALYSIS_WINDOW_POLL_INTERVAL, () -> {
-            if (flowControl.admitsExcessSteps()
+    /** Resumes {@code request} once {@code condition} holds, or it is cancelled or has timed out. */
+    private void resumeWhen(PendingRequest request, BooleanSupplier condition) {
+        term.loop().schedule(SUSPENSION_POLL_INTERVAL, () -> {
+            if (condition.getAsBoolean()
+                    || request.isCancelled()
                     || isOverdue(request, term.loop().getNanoTime())) {
                 resumeRequest(request);
             } else {
-                awaitAnalysisWindow(request);
+                resumeWhen(request, condition);
             }
         });
     }

@@ -44,6 +44,9 @@ public final class WriteDeduplicator {
         if (request.cancelledRequestId() != null) {
             sequencer.cancelRequest(request.cancelledRequestId());
         }
+        if (request.renewal() != null && request.renewal().lease().epochId() == term.epochId()) {
+            sequencer.renewLeases(request.renewal());
+        }
         WriteDelivery delivery = request.delivery();
         if (delivery == null || delivery.attempt().epochId() != term.epochId()) {
             // Senders learn only committed epochs, so the history of every later leader has their attempts' epochs.

@@ -53,6 +53,7 @@ final class WritePreparer {
         private final WriteSchema schema;
         private final long readableSeqNo = store.getReadableSeqNo();
         private final Queue<PreparedWrite> writes = new ArrayDeque<>();
+        private DocumentState lastResolvedState = DocumentState.ABSENT;
 
         private PreparedWrites(WriteSchema schema) {
             this.schema = schema;
@@ -97,9 +98,11 @@ final class WritePreparer {
         /** Returns the next operation's resolution against the newest state of its document. */
         Resolution resolveNextWrite() {
             PreparedWrite prepared = writes.remove();
+            lastResolvedState = prepared.base();
             if (prepared.write() != null) {
                 DocumentState newest = recentWrites.findState(prepared.write().getKey());
                 if (newest != null && newest.seqNo() != prepared.base().seqNo()) {
+                    lastResolvedState = newest;
                     ParsedWrite write = prepared.write();
                     Resolution resolution = write.resolveWrite(newest);
                     return resolution instanceof Resolution.SourceRequired
@@ -109,6 +112,11 @@ final class WritePreparer {
                 }
             }
             return prepared.resolution();
+        }
+
+        /** Returns the state against which {@link #resolveNextWrite} has last resolved an operation. */
+        DocumentState getLastResolvedState() {
+            return lastResolvedState;
         }
     }
 

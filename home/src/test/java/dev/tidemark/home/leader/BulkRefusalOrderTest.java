@@ -1,7 +1,6 @@
 package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
@@ -50,13 +49,11 @@ class BulkRefusalOrderTest {
         home.simulation.runFor(Duration.ofSeconds(1));
 
         disconnected.set(true);
-        sender.cancelUnauthorizedRequests();
 
         assertThat(home.awaitResponse(abandoned)).map(WriteResult::hasRecord).containsExactly(true, false, false);
         assertThat(home.awaitResponse(other)).allMatch(WriteResult::hasRecord);
     }
 
-    /** An expected failure: the leader misses the cancellation, and saves the items. Once it passes, keep only the inner assertion. */
     @Test
     void savesNoWaitingItemOfARevokedKeyAtAnUnreachableLeader() {
         SimulatedHome home = new SimulatedHome(1, Map.of("write.queue_timeout", "20s"));
@@ -78,11 +75,9 @@ class BulkRefusalOrderTest {
 
         home.network.setPartition((from, to) -> !from.equals(to));
         revoked.set(true);
-        sender.cancelUnauthorizedRequests();
         home.simulation.runFor(Duration.ofSeconds(15));
 
-        assertThatThrownBy(() -> assertThat(listSavedIds(home)).containsExactly("early"))
-                .isInstanceOf(AssertionError.class);
+        assertThat(listSavedIds(home)).containsExactly("early");
     }
 
     private static List<String> listSavedIds(SimulatedHome home) {

@@ -118,6 +118,24 @@ class CatalogChangeResendTest {
         assertThat(getCatalog().findIndex("items")).isPresent();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checksTheKeyOfAChangeAgainAfterItsLease(boolean revoked) {
+        home.createIndex("items", "{}");
+        var response = sendChange(DELETE_INDEX, request -> {
+            if (revoked) {
+                authorization = () -> {
+                    throw new ApiException(401, "security_exception", "unknown API key");
+                };
+            }
+            return sendAfterDelay(request, Duration.ofSeconds(3));
+        });
+        home.simulation.runFor(TIMEOUT);
+
+        assertThat(response.isCompletedExceptionally()).isEqualTo(revoked);
+        assertThat(getCatalog().findIndex("items").isPresent()).isEqualTo(revoked);
+    }
+
     @Test
     void aLaterChangeWithoutEffectFencesACancelledOne() {
         executeChange(createSettingChange("key", 1));
@@ -357,8 +375,8 @@ class CatalogChangeResendTest {
                 new ReseedRequest(),
                 new AllowCutoverRequest("items", "eu"),
                 createSettingChange("key", 1))) {
-            var request =
-                    new CatalogChangeRequest(change, new UUID(1, 2), new LeaderTimestamp(3, 4, 5), 6, 7, 8, null, 9L);
+            var request = new CatalogChangeRequest(
+                    change, new UUID(1, 2), new LeaderTimestamp(3, 4, 5), 6, 7, 8, null, 9L, 10L);
 
             assertThat(Json.BINARY_MAPPER.readValue(
                             Json.BINARY_MAPPER.writeValueAsBytes(request), CatalogChangeRequest.class))

@@ -3,6 +3,8 @@ package dev.tidemark.home.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.home.BeginRebuildRequest;
+import dev.tidemark.protocol.home.UpdateAliasesRequest;
+import dev.tidemark.protocol.home.UpdateAliasesRequest.Action;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
@@ -109,6 +111,34 @@ class ExpensiveWriteTest {
         assertThat(home.awaitResponse(slow).results().getFirst().getHttpStatus())
                 .isEqualTo(429);
         assertThat(home.getLastSource()).startsWith("{'views':2,").doesNotContain("sold");
+    }
+
+    @Test
+    void releasesTheDocumentOfADeferredUpdateWhoseAliasMoves() {
+        for (String indexName : List.of(Writes.INDEX_NAME, "next")) {
+            home.createIndex(indexName, TRIGRAM_DEFINITION);
+            byte[] source = SimulatedHome.encodeJson("{'views':0,'t':'" + SLOW_TEXT + indexName + "'}");
+            home.write(new WriteOperation(WriteOperation.Type.INDEX, indexName, "a", source, null));
+        }
+        home.call(new UpdateAliasesRequest(List.of(new Action(true, Writes.INDEX_NAME, "shop"))));
+        home.workerDelay = Duration.ofMillis(300);
+        byte[] body = SimulatedHome.encodeJson("{'doc':{'state':'sold'}}");
+        var slow = home.send(
+                new WriteRequest(List.of(new WriteOperation(WriteOperation.Type.UPDATE, "shop", "a", body, null))));
+        WriteOperation increment = Writes.createUpdate("a", "{'script':'ctx._source.views++'}");
+        home.simulation.runFor(Duration.ofMillis(100));
+        home.send(new WriteRequest(List.of(increment)));
+        home.simulation.runFor(Duration.ofMillis(350));
+        home.deferredCheckDelay = Duration.ofSeconds(3);
+        home.simulation.runFor(Duration.ofSeconds(1));
+        var waiter = home.send(new WriteRequest(List.of(increment)));
+
+        home.call(new UpdateAliasesRequest(
+                List.of(new Action(false, Writes.INDEX_NAME, "shop"), new Action(true, "next", "shop"))));
+
+        assertThat(waiter).isNotDone();
+        assertThat(home.awaitResponse(slow).results().getFirst().error()).isNull();
+        assertThat(home.awaitResponse(waiter).results().getFirst().error()).isNull();
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmedAfterSeqNo a position before the records of all earlier transmissions whose outcome is unknown; null if
  *     there is no such transmission
  * @param ifMaxSeqNo the change fails if an index that it deletes, or takes an alias from, may have been written after this position
+ * @param leaseDeadlineNanos after it, the sender must check the client's key again, so this transmission is not executed. Null from release 0.4.0.
  */
 public record CatalogChangeRequest(
         @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME) CatalogChange change,
@@ -26,7 +27,8 @@ public record CatalogChangeRequest(
         long deadlineNanos,
         long knownSeqNo,
         @Nullable Long unconfirmedAfterSeqNo,
-        @Nullable Long ifMaxSeqNo)
+        @Nullable Long ifMaxSeqNo,
+        @Nullable Long leaseDeadlineNanos)
         implements Request<CatalogChangeRequest.Result>, HomeClient.Resendable {
     /**
      * The final outcome, in {@code response} or {@code error}. With neither, this transmission was not executed, and the

@@ -94,6 +94,7 @@ public final class CatalogChangeSender {
         private final Duration timeout;
         private final long deadlineNanos;
         private long callStartNanos;
+        private long transmissionNanos;
         private @Nullable Long unconfirmedAfterSeqNo;
 
         Call(
@@ -132,15 +133,19 @@ public final class CatalogChangeSender {
                     Math.min(nowNanos - callStartNanos, loop.scaleTimeout(MAX_RESPONSE_DELAY.toNanos()));
             long leaderArrivalNanos = leaderArrivalNanosByEpoch.computeIfAbsent(
                     timestamp.epochId(), _ -> timestamp.nanoTime() + responseDelayNanos - (nowNanos - arrivalNanos));
+            ClockSample sample = new ClockSample(timestamp, nowNanos);
+            // A transmission that outlasts its lease, by its size or its validation, gets a longer one next.
+            long leaseNanos = nowNanos - transmissionNanos + loop.scaleTimeout(WriteLease.GRACE_PERIOD.toNanos());
             var request = new CatalogChangeRequest(
                     change,
                     requestId,
                     timestamp,
                     leaderArrivalNanos,
-                    new ClockSample(timestamp, nowNanos).convertDeadline(deadlineNanos),
+                    sample.convertDeadline(deadlineNanos),
                     knownSeqNo,
                     unconfirmedAfterSeqNo,
-                    ifMaxSeqNo);
+                    ifMaxSeqNo,
+                    sample.convertDeadline(nowNanos + leaseNanos));
             callLeader(lane, request, false, this::handleResult, failure -> {
                 if (isUnavailable(failure)
                         && (unconfirmedAfterSeqNo == null || timestamp.seqNo() < unconfirmedAfterSeqNo)) {
@@ -173,6 +178,11 @@ public final class CatalogChangeSender {
             }
         }
 
+        private void authorizeTransmission() {
+            authorization.run();
+            transmissionNanos = loop.getNanoTime();
+        }
+
         private <R> void callLeader(
                 Lane callLane,
                 Request<R> request,
@@ -188,7 +198,7 @@ public final class CatalogChangeSender {
                             request,
                             idempotent,
                             Duration.ofNanos(deadlineNanos - callStartNanos),
-                            authorization)
+                            this::authorizeTransmission)
                     .whenComplete((response, failure) -> {
                         if (failure == null) {
                             onResponse.accept(response);

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param precedingPosition the last write of the earlier parts of the same client request. A leader whose history lacks it answers 412, so the
  *     last position of all parts implies the others. A leader of release 0.3.0 ignores it.
  * @param cancelledRequestId an earlier request, whose operations get 429 unless they have been sequenced. A leader of release 0.4.0 ignores it.
+ * @param lease set by {@link WriteSender}. Without it, as from release 0.4.0, only the deadline limits the operations.
+ * @param renewal of the leases of earlier requests. A leader of release 0.4.0 ignores all leases.
  */
 public record WriteRequest(
         List<WriteOperation> operations,
@@ -30,7 +32,9 @@ public record WriteRequest(
         @Nullable IndexCondition indexCondition,
         boolean lowPriority,
         History.@Nullable Position precedingPosition,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UUID cancelledRequestId)
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UUID cancelledRequestId,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WriteLease lease,
+        @JsonInclude(JsonInclude.Include.NON_NULL) WriteLease.@Nullable Renewal renewal)
         implements Request<WriteResponse>, HomeClient.Resendable {
     public WriteRequest(List<WriteOperation> operations) {
         this(operations, false);
@@ -45,11 +49,15 @@ public record WriteRequest(
             boolean tickRequested,
             boolean coalesced,
             @Nullable WriteDelivery delivery) {
-        this(operations, tickRequested, coalesced, delivery, null, false, null, null);
+        this(operations, tickRequested, coalesced, delivery, null, false, null, null, null, null);
     }
 
     static WriteRequest createCancellation(UUID requestId) {
-        return new WriteRequest(List.of(), false, false, null, null, false, null, requestId);
+        return new WriteRequest(List.of(), false, false, null, null, false, null, requestId, null, null);
+    }
+
+    static WriteRequest createRenewal(WriteLease.Renewal renewal) {
+        return new WriteRequest(List.of(), false, false, null, null, false, null, null, null, renewal);
     }
 
     public WriteRequest withIndexCondition(IndexCondition newCondition) {
@@ -61,10 +69,16 @@ public record WriteRequest(
                 newCondition,
                 lowPriority,
                 precedingPosition,
-                cancelledRequestId);
+                cancelledRequestId,
+                lease,
+                renewal);
     }
 
     public WriteRequest withDelivery(WriteDelivery newDelivery) {
+        return withDelivery(newDelivery, lease);
+    }
+
+    WriteRequest withDelivery(WriteDelivery newDelivery, @Nullable WriteLease newLease) {
         return new WriteRequest(
                 operations,
                 tickRequested,
@@ -73,7 +87,9 @@ public record WriteRequest(
                 indexCondition,
                 lowPriority,
                 precedingPosition,
-                cancelledRequestId);
+                cancelledRequestId,
+                newLease,
+                renewal);
     }
 
     public WriteRequest withPriority(WritePriority priority) {
@@ -85,7 +101,9 @@ public record WriteRequest(
                 indexCondition,
                 priority == WritePriority.LOW,
                 precedingPosition,
-                cancelledRequestId);
+                cancelledRequestId,
+                lease,
+                renewal);
     }
 
     public WriteRequest withPrecedingPosition(History.Position position) {
@@ -97,7 +115,9 @@ public record WriteRequest(
                 indexCondition,
                 lowPriority,
                 position.seqNo() == 0 ? null : position,
-                cancelledRequestId);
+                cancelledRequestId,
+                lease,
+                renewal);
     }
 
     @JsonIgnore

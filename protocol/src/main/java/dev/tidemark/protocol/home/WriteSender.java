@@ -12,7 +12,7 @@ import java.net.NoRouteToHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends write requests to home, and sends each again until its outcome is known or its timeout ends. Home executes an
- * operation at most once, and only before that timeout ends. Thread-safe.
+ * operation at most once, only before that timeout ends, and only under a current {@link WriteLease}. Thread-safe.
  */
 public final class WriteSender {
     /** A recent timestamp keeps deadlines accurate, and {@code afterSeqNo} within the receipts that log nodes retain. */
@@ -39,8 +39,9 @@ public final class WriteSender {
     private final HomeClient home;
     private final EventLoop loop;
     private final long senderId;
+    private final LeaseIssuer leases;
     private final AtomicLong requestCount = new AtomicLong();
-    private final Set<Call> pendingCalls = ConcurrentHashMap.newKeySet();
+    private final Map<UUID, Call> pendingCalls = new ConcurrentHashMap<>();
     private volatile @Nullable ClockSample latestSample;
 
     public WriteSender(RoleContext context, HomeClient home) {
@@ -48,6 +49,8 @@ public final class WriteSender {
         loop = context.loop();
         senderId = context.random().nextLong();
         loop.schedulePeriodically(REFRESH_INTERVAL, this::refreshSample);
+        leases = new LeaseIssuer(home, loop, senderId);
+        loop.schedulePeriodically(LeaseIssuer.RENEWAL_INTERVAL, this::reviewPendingCalls);
     }
 
     /**
@@ -67,23 +70,32 @@ public final class WriteSender {
             Duration timeout,
             long startNanos,
             List<WriteClassifier.Ticket> tickets,
-            Runnable authorization) {
+            WriteAuthorization authorization) {
         Call call = new Call(request, timeout, startNanos, tickets, authorization);
-        pendingCalls.add(call);
-        var _ = call.results.whenComplete((_, _) -> pendingCalls.remove(call));
+        pendingCalls.put(call.requestId, call);
+        var _ = call.results.whenComplete((_, _) -> pendingCalls.remove(call.requestId));
         call.startAttempt();
         return call.results;
     }
 
-    /** Asks home to refuse the waiting operations of each request whose {@code authorization} throws. Call it periodically, because a message can be lost. */
-    public void cancelUnauthorizedRequests() {
-        for (Call call : pendingCalls) {
+    /** Renews the leases of the awaited requests, and asks home to refuse the waiting operations of the unauthorized ones. */
+    private void reviewPendingCalls() {
+        ClockSample sample = latestSample;
+        WriteLease lease = leases.startRound() && sample != null ? leases.createLease(sample) : null;
+        List<Long> renewedNumbers = new ArrayList<>();
+        for (Call call : pendingCalls.values()) {
             try {
-                call.authorization.run();
+                call.authorization.authorizeRequest();
+                if (call.authorization.isAwaited()) {
+                    renewedNumbers.add(call.requestId.getLeastSignificantBits());
+                }
             } catch (ApiException _) {
                 var _ = home.callLeader(
                         Lane.REQUEST, WriteRequest.createCancellation(call.requestId), false, CANCELLATION_TIMEOUT);
             }
+        }
+        if (lease != null && !renewedNumbers.isEmpty()) {
+            var _ = leases.renewLeases(lease, renewedNumbers).thenApply(this::recordSample);
         }
     }
 
@@ -95,7 +107,7 @@ public final class WriteSender {
     private void refreshSample() {
         ClockSample sample = latestSample;
         if (sample == null || loop.getNanoTime() - sample.receivedNanos() > REFRESH_INTERVAL.toNanos() / 2) {
-            var _ = home.callLeader(Lane.REQUEST, ClockSample.TIMESTAMP_REQUEST, true, REFRESH_TIMEOUT)
+            var _ = leases.measureCall(Lane.REQUEST, ClockSample.TIMESTAMP_REQUEST, true, REFRESH_TIMEOUT)
                     .thenApply(this::recordSample);
         }
     }
@@ -115,7 +127,7 @@ public final class WriteSender {
         private final Duration timeout;
         private final long deadlineNanos;
         private final List<WriteClassifier.Ticket> tickets;
-        private final Runnable authorization;
+        private final WriteAuthorization authorization;
         private boolean unauthorized;
 
         Call(
@@ -123,7 +135,7 @@ public final class WriteSender {
                 Duration timeout,
                 long startNanos,
                 List<WriteClassifier.Ticket> tickets,
-                Runnable authorization) {
+                WriteAuthorization authorization) {
             this.authorization = authorization;
             this.tickets = tickets;
             this.request = request;
@@ -149,7 +161,9 @@ public final class WriteSender {
                             sample.timestamp().epochId(),
                             sample.timestamp().seqNo(),
                             sample.convertDeadline(deadlineNanos)));
-            callLeader(request.withDelivery(new WriteDelivery(requestId, attempt, List.copyOf(unconfirmedAttempts))));
+            callLeader(request.withDelivery(
+                    new WriteDelivery(requestId, attempt, List.copyOf(unconfirmedAttempts)),
+                    leases.createLease(sample)));
         }
 
         private void callLeader(WriteRequest transmission) {
@@ -175,7 +189,7 @@ public final class WriteSender {
 
         private void authorizeTransmission() {
             unauthorized = true;
-            authorization.run();
+            authorization.authorizeRequest();
             unauthorized = false;
         }
 

@@ -67,17 +67,16 @@ final class CutoverChecker extends Checker {
                                 .containsAll(List.of(shard, entry.getKey().shard()))));
     }
 
-    /** The deletion of an index that {@code region} has served counts as another index, but only for the tick of its own catalog. */
+    /** The deletion of an index that {@code region} has served counts as another index, but only for the ticks under its own catalog, which all pass the same cutovers. */
     private boolean deletesServedIndex(String region, Tick previous, Tick point) {
-        return point.seqNo() == point.catalogSeqNo() + 1
-                && history.getCatalogAt(previous.seqNo()).indexes().stream()
-                        .filter(index -> hasHeldTick(region, index.id()))
-                        .anyMatch(index -> history.getCatalogAt(point.catalogSeqNo() - 1)
-                                        .findIndex(index.id())
-                                        .isPresent()
-                                && history.getCatalogAt(point.seqNo())
-                                        .findIndex(index.id())
-                                        .isEmpty());
+        return history.getCatalogAt(previous.seqNo()).indexes().stream()
+                .filter(index -> hasHeldTick(region, index.id()))
+                .anyMatch(index -> history.getCatalogAt(point.catalogSeqNo() - 1)
+                                .findIndex(index.id())
+                                .isPresent()
+                        && history.getCatalogAt(point.seqNo())
+                                .findIndex(index.id())
+                                .isEmpty());
     }
 
     private boolean hasHeldTick(String region, long indexId) {

@@ -78,6 +78,17 @@ class CutoverCheckerTest {
     }
 
     @Test
+    void acceptsACutoverAtALaterTickUnderTheCatalogOfTheDeletion() {
+        Tick previous = commitCutoverWithAnotherIndex();
+        Tick deletionTick = commitActiveGeneration(2, 2);
+        Tick laterTick = new Tick(deletionTick.seqNo() + 1, deletionTick.number() + 1, deletionTick.catalogSeqNo());
+        history.addEntry(new LogEntry(1, 0, Batch.encodeRecords(List.of(laterTick)), Map.of(), List.of()), 0);
+
+        checker.recordHeldTick("eu", new ShardId(2, 1, 0), previous);
+        assertThatNoException().isThrownBy(() -> checkPoint(previous, laterTick));
+    }
+
+    @Test
     void reportsACutoverAtTheDeletionOfAnIndexThatHasHeldNoTick() {
         Tick previous = commitCutoverWithAnotherIndex();
         Tick deletionTick = commitActiveGeneration(2, 2);

@@ -1,0 +1,36 @@
+package dev.tidemark.home.sequencer;
+
+import dev.tidemark.home.sequencer.PendingRequest.Item;
+import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.protocol.home.WriteCondition;
+import dev.tidemark.protocol.home.WriteLease;
+import dev.tidemark.protocol.home.WriteOperation;
+
+/** Decides whether the {@link WriteLease} of a request lets an operation change its document, or whether it must wait for a renewal. */
+record LeaseRules(long gracePeriodNanos) {
+    boolean permitsWrite(Item item, DocumentState current, long nowNanos) {
+        WriteLease lease = item.request().findLease();
+        if (lease == null) {
+            return true;
+        }
+        long overdueNanos = nowNanos - lease.deadlineNanos();
+        if (overdueNanos >= gracePeriodNanos) {
+            return false;
+        }
+        WriteOperation operation = item.getOperation();
+        // A delete needs a lease that follows it. For other writes, that would starve the writers of a counter's
+        // document.
+        boolean recreates =
+                current.kind() == DocumentState.Kind.DELETED && operation.type() != WriteOperation.Type.DELETE;
+        return current.seqNo() <= lease.seqNo()
+                || (overdueNanos < 0 && !recreates)
+                || isOrderedByCondition(operation)
+                || item.request().hasEarlierRecord(item.index(), current.seqNo());
+    }
+
+    private static boolean isOrderedByCondition(WriteOperation operation) {
+        WriteCondition condition = operation.condition();
+        return condition != null
+                && (condition.version() != null || condition.ifSeqNo() != null || condition.ifMaxSeqNo() != null);
+    }
+}

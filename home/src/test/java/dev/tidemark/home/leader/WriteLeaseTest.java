@@ -1,0 +1,209 @@
+package dev.tidemark.home.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.protocol.home.WriteAuthorization;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResult;
+import dev.tidemark.protocol.home.WriteSender;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write reaches the leader through a real {@link WriteSender}, and is overtaken by one of another gateway. */
+class WriteLeaseTest implements HomeClient, WriteAuthorization {
+    private static final WriteOperation OPEN = Writes.createIndexWrite("a", "{'state':'open'}");
+    private static final WriteOperation SOLD = Writes.createIndexWrite("a", "{'state':'sold'}");
+    private static final WriteOperation DELETE =
+            new WriteOperation(WriteOperation.Type.DELETE, Writes.INDEX_NAME, "a", new byte[0], null);
+
+    private final SimulatedHome home = new SimulatedHome(1, Map.of());
+    private final WriteSender sender = new WriteSender(home.clientContext, this);
+    private Duration oneWayDelay = Duration.ZERO;
+    private Duration writeDelay = Duration.ZERO;
+    private boolean gatewayFailed;
+    private boolean disconnected;
+    private boolean revoked;
+
+    @BeforeEach
+    void createIndex() {
+        home.createIndex(Writes.INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
+        home.write(Writes.createIndexWrite("a", "{'views':0}"));
+        home.simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 500, 5000})
+    void recreatesNoDocumentThatWasDeletedAfterItsGatewayFailed(int delayMillis) {
+        writeDelay = Duration.ofMillis(delayMillis);
+        var _ = sendWrites(false, OPEN);
+        gatewayFailed = true;
+
+        home.write(DELETE);
+        home.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(listDocumentRecords().getLast()).isInstanceOf(DocumentRecord.Delete.class);
+    }
+
+    @Test
+    void recreatesNoDocumentThatWasDeletedAfterItsClientDisconnected() {
+        writeDelay = Duration.ofMillis(50);
+        var response = sendWrites(false, OPEN);
+        disconnected = true;
+
+        home.write(DELETE);
+
+        assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(429);
+    }
+
+    @Test
+    void replacesNoWriteThatFollowedTheFailureOfItsGateway() {
+        assertThat(overtakeAbandonedWrite(Duration.ofMillis(150))).isEqualTo("{'state':'sold'}");
+    }
+
+    /** An expected failure: the lease is still valid. Once it passes, keep only the inner assertion. */
+    @Test
+    void replacesNoWriteWithinItsLease() {
+        String source = overtakeAbandonedWrite(Duration.ofMillis(50));
+
+        assertThatThrownBy(() -> assertThat(source).isEqualTo("{'state':'sold'}"))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private String overtakeAbandonedWrite(Duration delay) {
+        writeDelay = delay;
+        var _ = sendWrites(false, OPEN);
+        gatewayFailed = true;
+        home.write(SOLD);
+        home.simulation.runFor(Duration.ofSeconds(20));
+        return home.getLastSource();
+    }
+
+    @Test
+    void savesNoWriteWhoseKeyWasRevokedWhileTheLeaderWasPaused() {
+        home.network.getProcess("us-1").pause();
+        var response = sendWrites(false, OPEN);
+        home.simulation.runFor(Duration.ofMillis(200));
+        // The cancellation is lost, and the renewals before it wait at the leader.
+        gatewayFailed = true;
+        revoked = true;
+        home.simulation.runFor(Duration.ofSeconds(2));
+        home.network.getProcess("us-1").resume();
+
+        assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(429);
+        assertThat(listDocumentRecords()).hasSize(1);
+    }
+
+    @Test
+    void renewsNoLeaseBeforeAResumedGatewayHasPolledItsConnections() {
+        writeDelay = Duration.ofSeconds(2);
+        var response = sendWrites(false, OPEN);
+        home.network.getProcess("us-2").pause();
+        var _ = home.send(new WriteRequest(List.of(SOLD)));
+        home.simulation.runFor(Duration.ofSeconds(3));
+        home.network.getProcess("us-2").resume();
+        home.simulation.runFor(Duration.ofMillis(200));
+        disconnected = true;
+
+        assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(429);
+        assertThat(home.getLastSource()).isEqualTo("{'state':'sold'}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 125, 1500})
+    void savesTheDelayedWriteOfAWaitingClientOnAnyRoute(int oneWayMillis) {
+        oneWayDelay = Duration.ofMillis(oneWayMillis);
+        writeDelay = Duration.ofSeconds(2);
+        var response = sendWrites(false, OPEN);
+
+        home.write(DELETE);
+
+        assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(201);
+    }
+
+    @Test
+    void needsNoRenewalForACounterOrAfterItsOwnDelete() {
+        oneWayDelay = Duration.ofMillis(125);
+        home.simulation.runFor(Duration.ofSeconds(3));
+        WriteOperation increment = Writes.createUpdate("a", "{'script':'ctx._source.views++'}");
+        var response = sendWrites(false, increment, DELETE, OPEN);
+        gatewayFailed = true;
+
+        home.write(increment);
+
+        assertThat(home.awaitResponse(response)).map(WriteResult::getHttpStatus).containsExactly(200, 200, 201);
+    }
+
+    @Test
+    void returnsOnlyTheOvertakenWriteOfASharedRequest() {
+        writeDelay = Duration.ofMillis(50);
+        var response = sendWrites(true, OPEN, Writes.createIndexWrite("b", "{}"));
+        disconnected = true;
+
+        home.write(DELETE);
+
+        assertThat(home.awaitResponse(response).getFirst().error())
+                .isEqualTo(WriteResult.SEPARATE_REQUEST_REQUIRED.error());
+        assertThat(response.resultNow().getLast().getHttpStatus()).isEqualTo(201);
+    }
+
+    private CompletableFuture<List<WriteResult>> sendWrites(boolean coalesced, WriteOperation... operations) {
+        return sender.sendRequest(
+                new WriteRequest(List.of(operations), false, coalesced, null),
+                Duration.ofSeconds(30),
+                home.clientContext.loop().getNanoTime(),
+                List.of(),
+                this);
+    }
+
+    private List<DocumentRecord> listDocumentRecords() {
+        return home.listCommittedRecords().stream()
+                .filter(DocumentRecord.class::isInstance)
+                .map(DocumentRecord.class::cast)
+                .toList();
+    }
+
+    @Override
+    public void authorizeRequest() {
+        if (revoked) {
+            throw new ApiException(401, "security_exception", "unknown API key");
+        }
+    }
+
+    @Override
+    public boolean isAwaited() {
+        return !disconnected;
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+        if (gatewayFailed) {
+            return new CompletableFuture<>();
+        }
+        Duration delay = ((WriteRequest) request).operations().isEmpty() ? oneWayDelay : oneWayDelay.plus(writeDelay);
+        return startDelay(delay)
+                .thenCompose(_ -> home.send(request))
+                .thenCompose(response -> startDelay(oneWayDelay).thenApply(_ -> response));
+    }
+
+    private CompletableFuture<Boolean> startDelay(Duration delay) {
+        CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+        home.simulation.schedule(delay.toNanos(), () -> elapsed.complete(true));
+        return elapsed;
+    }
+
+    @Override
+    public void setRouteToHome(List<String> via) {}
+}

@@ -1,0 +1,20 @@
+package dev.tidemark.protocol.home;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A sender's statement that the clients of its requests still wait for them, with valid keys. Without a current one, a client may have
+ * repeated its writes elsewhere and sent later ones. {@code models/write_resend.pml} checks the rules.
+ *
+ * @param epochId the leader to which {@code seqNo} and {@code deadlineNanos} refer
+ * @param seqNo a position that the sender knew when it made the statement
+ * @param deadlineNanos until then, the requests may replace writes after {@code seqNo}, except deletes
+ */
+public record WriteLease(long epochId, long seqNo, long deadlineNanos) {
+    /** For this long after {@code deadlineNanos}, the requests may still change documents that have had no write after {@code seqNo}. */
+    public static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
+
+    /** Replaces the lease of each request whose id consists of {@code senderId} and one of {@code requestNumbers}. */
+    public record Renewal(WriteLease lease, long senderId, List<Long> requestNumbers) {}
+}
