@@ -4,7 +4,6 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.catalog.WrittenPaths;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
@@ -29,6 +28,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -175,12 +175,14 @@ public final class Proposer {
         }
     }
 
-    /** Must precede the record of a document with the unmapped {@code paths}, so that every log that has the document has them too. */
-    void recordWrittenPaths(long indexId, List<String> paths) {
-        IndexMetadata index = catalog.findIndex(indexId).orElseThrow();
-        WrittenPaths extended = index.writtenPaths().addPaths(paths);
-        if (!extended.equals(index.writtenPaths())) {
-            var _ = proposeCatalog(catalog.replaceIndex(index.withWrittenPaths(extended), nextSeqNo), null);
+    /** Must precede the record of a document with such unmapped paths, so that every log that has the document has them too. */
+    void recordWrittenPaths(Map<Long, Set<String>> pathsByIndexId) {
+        List<IndexMetadata> indexes = catalog.indexes().stream()
+                .map(index -> index.withWrittenPaths(
+                        index.writtenPaths().addPaths(pathsByIndexId.getOrDefault(index.id(), Set.of()))))
+                .toList();
+        if (!indexes.equals(catalog.indexes())) {
+            var _ = proposeCatalog(catalog.withSeqNo(nextSeqNo).withIndexes(indexes), null);
         }
     }
 

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +120,7 @@ public final class Sequencer {
     private final RecentWrites recentWrites = new RecentWrites();
     private final DocumentReservations reservations = new DocumentReservations();
     private final LeaseRules leaseRules;
+    private final WrittenPathRecorder pathRecorder;
     private final WritePreparer preparer;
     private final Set<PendingRequest> unanswered = new LinkedHashSet<>();
     private final AdmissionQueues queues;
@@ -142,6 +144,7 @@ public final class Sequencer {
                 .toError());
         queues = new AdmissionQueues(flowControl, queueTimeout, timeoutResult, this::completeItem);
         leaseRules = new LeaseRules(term.loop().scaleTimeout(WriteLease.GRACE_PERIOD.toNanos()));
+        pathRecorder = new WrittenPathRecorder(proposer, term.loop());
         preparer = new WritePreparer(store, recentWrites);
         schema = new WriteSchema(proposer.getCatalog(), term.settings());
     }
@@ -400,12 +403,14 @@ public final class Sequencer {
                 releaseDocument(item);
                 deferExpensiveWrite(item, _ -> resumeWhen(item.request(), flowControl::admitsExcessSteps));
             }
+            case Resolution.Changed change
+            when !pathRecorder.tryRecordPaths(change, this::streamChangesWithNewPaths) -> {
+                releaseDocument(item);
+                deferExpensiveWrite(item, _ -> resumeWhen(item.request(), pathRecorder.createRetryCondition()));
+            }
             case Resolution.Changed change -> {
                 proposer.prepareWrite(
                         change.key().indexId(), item.getOperation().restoresLostWrite());
-                if (!change.cost().newPaths().isEmpty()) {
-                    proposer.recordWrittenPaths(change.key().indexId(), prepared.listNewPaths(change));
-                }
                 DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
                 DocumentState state = change.createState(record.seqNo());
                 int recordBytes = record.id().length() + record.computeBodyBytes();
@@ -431,6 +436,12 @@ public final class Sequencer {
                 completeItem(item, result);
             }
         }
+    }
+
+    private Stream<Resolution.Changed> streamChangesWithNewPaths() {
+        return slices.stream()
+                .flatMap(slice -> Stream.ofNullable(slice.prepared))
+                .flatMap(WritePreparer.PreparedWrites::streamChangesWithNewPaths);
     }
 
     /** The other writes of a coalesced request must not wait for {@code item}, so it returns to its sender. */

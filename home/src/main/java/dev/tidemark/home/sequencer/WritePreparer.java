@@ -69,14 +69,13 @@ final class WritePreparer {
                     && recentWrites.getEvictedSeqNo() <= readableSeqNo;
         }
 
-        /** Returns the new paths of {@code change} and of the remaining writes to its index, so that one catalog record can cover them all. */
-        List<String> listNewPaths(Resolution.Changed change) {
-            return Stream.concat(Stream.of(change), writes.stream().map(PreparedWrite::resolution))
-                    .flatMap(resolution -> resolution instanceof Resolution.Changed other
-                                    && other.key().indexId() == change.key().indexId()
-                            ? other.cost().newPaths().stream()
-                            : Stream.empty())
-                    .toList();
+        /** Returns the speculative changes that have unmapped paths which the catalog lacks. */
+        Stream<Resolution.Changed> streamChangesWithNewPaths() {
+            return writes.stream()
+                    .flatMap(write -> write.resolution() instanceof Resolution.Changed change
+                                    && !change.cost().newPaths().isEmpty()
+                            ? Stream.of(change)
+                            : Stream.empty());
         }
 
         /** Returns the {@link ParsedWrite#countMergedBytes} of the next operation. */

@@ -2,6 +2,10 @@ package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.record.CatalogRecord;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
 import dev.tidemark.protocol.home.UpdateAliasesRequest.Action;
@@ -139,6 +143,45 @@ class ExpensiveWriteTest {
         assertThat(waiter).isNotDone();
         assertThat(home.awaitResponse(slow).results().getFirst().error()).isNull();
         assertThat(home.awaitResponse(waiter).results().getFirst().error()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void recordsANewPathOfManyIndexesInFewCatalogs(int bulkSize) {
+        String definition = "{'mappings':{'_meta':{'note':'" + "a".repeat(4_000) + "'}}}";
+        List<WriteOperation> operations = new ArrayList<>();
+        for (int number = 0; number < 100; number++) {
+            home.createIndex("shop-" + number, definition);
+            byte[] source = SimulatedHome.encodeJson("{'imported':1}");
+            operations.add(new WriteOperation(WriteOperation.Type.INDEX, "shop-" + number, "a", source, null));
+        }
+        int earlierRecordCount = home.listCommittedRecords().size();
+
+        List<CompletableFuture<WriteResponse>> responses = new ArrayList<>();
+        for (int start = 0; start < operations.size(); start += bulkSize) {
+            responses.add(home.send(new WriteRequest(operations.subList(start, start + bulkSize))));
+            home.simulation.runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(responses)
+                .flatMap(response -> home.awaitResponse(response).results())
+                .allMatch(WriteResult::hasRecord);
+        int catalogCount = 0;
+        Catalog catalog = null;
+        for (LogRecord record :
+                home.listCommittedRecords().stream().skip(earlierRecordCount).toList()) {
+            if (record instanceof CatalogRecord(Catalog next)) {
+                catalog = next;
+                catalogCount++;
+            } else if (record instanceof DocumentRecord document) {
+                assertThat(catalog.findIndex(document.indexId())
+                                .orElseThrow()
+                                .writtenPaths()
+                                .paths())
+                        .containsExactly("imported");
+            }
+        }
+        assertThat(catalogCount).isLessThan(20);
     }
 
     @Test
