@@ -66,7 +66,7 @@ can then only arise from older data.
 | question | rejected | chosen |
 | --- | --- | --- |
 | The retried delete | Only a 409 for it, as in 0.3.0: bug 286 returns, and a replayed upsert revives a sold listing. | Refusing the unversioned recreation too |
-| Tombstones of 0.3.0, which all look versioned | A new origin code: every store, segment and export would get a new format. | The catalog records where cluster version 0.5 began (`exactVersionsSeqNo`). Only a later tombstone gives the 410. |
+| Tombstones of 0.3.0, which all look versioned | A new origin code: every store, segment and export would get a new format. | The catalog records where cluster version 0.5 began (`exactVersionsSeqNo`). Only a later tombstone gives the 410, or [one that is provably of 0.4](bugs/1140-replayed-feed-revives-deleted-across-upgrade.md). |
 | An unversioned delete of such a tombstone | Lifting the 410: a replay of "delete, upsert, delete 5" would revive the id. | It keeps the stored origin. |
 | A null row of `load` | 409 for every equal delete at version 0: a database whose versions begin at 0 could not delete a listing after a counter update. | Version 0 with `if_max_seq_no`, which `load` always sends, yields to unversioned writes and leaves no version on the tombstone. |
 | `external_gte` on an update | Passing an equal version, which repeats an increment. Refusing it, which drops a transaction's second update. | 400 |

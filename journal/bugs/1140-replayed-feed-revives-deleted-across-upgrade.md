@@ -8,6 +8,17 @@
 
 **Fix.** Below cluster version 0.5, the repeated delete passes, as in 0.4.0.
 
-**Open.** After the rise, an id whose tombstone is older still gets 201 and 409. Letting that delete pass would remove a confirmed relisting (968), and the 410 would block the relisting of every id that 0.3.0 deleted, whose tombstones all look versioned. A fix to try: give the 410 in each index that is known to have been created under 0.4.
+**After the rise.** An id whose tombstone was older still got 201 and 409. Now a versioned delete of cluster version 0.4 gives the 410 too. Release 0.4.0 did not record where that version began, so `VersionRules` takes the earliest index,
+generation or epoch that has one of its features. For a cluster that began under 0.4.0, that is at most its first index. A tombstone at version 0 is exempt, because a null row of `load` left it.
 
-**Test.** `WriteRulesTest.matchesReferenceModel`, at cluster version 0.4. The script is the expected failure of the remainder.
+**Cost.** An id that was deleted with a version under 0.4.0 must be relisted with one.
+
+**What remains, and why no fix is possible.** A tombstone of cluster version 0.3, or one that precedes all such evidence, is stored alike after an unversioned and a versioned delete. Take two histories with the same tombstone at version 2:
+
+- An unversioned feed has created and deleted the id, and now relists it. The manual promises 201. Under `skip_writes_to_deleted`, a refusal would be a silent `noop`.
+- A feed has upserted the id and deleted it with version 2, and now replays the upsert.
+
+Home sees the same state and request, so it saves both. The delete at version 2 that follows is then either that replay, or a late retry which must spare a confirmed relisting (968). It gets 409, which loses nothing.
+
+**Tests.** `WriteRulesTest.matchesReferenceModel` at cluster version 0.4, `refusesAReplayedUpsertAfterAVersionedDeleteOfTheLastRelease`, and the script `upgrade_replayed_feed_revives_deleted`.
+`WriteRulesTest.refusesAReplayedUpsertAfterAVersionedDeleteOfAnyRelease` is the expected failure.

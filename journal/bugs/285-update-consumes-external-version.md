@@ -19,5 +19,5 @@ An independent model tester of writes showed the same 409 after an upgrade: 0.3.
 
 **Fix, in part.** A delete now passes at a version equal to `_version`, if the document was last written before cluster version 0.5. `WriteRulesTest.trustsNoExternalVersionFromBeforeTheUpgrade` shows it.
 
-**What remains, and why.** After two or more updates under 0.3.0, the stored state equals that of a document at a higher database version, whose outdated delete must be refused. The data to tell them apart was never stored. The same 409
+**What remains, and why.** After two or more updates under 0.3.0, the stored state equals that of a document at a higher database version, whose outdated delete must be refused. The data to tell them apart was never stored: "version 10 and two updates" and "version 12" have the same record, and the delete at 11 must pass on the first and spare the second. So no fix is possible, and the 409 is the answer that loses nothing. The same 409
 meets the next index operation, and a document that was updated again after the upgrade. An unversioned delete works. To repair an index, load the database into a new one. The script `upgrade_earlier_updates_block_versioned_delete` shows it, and is expected to fail.

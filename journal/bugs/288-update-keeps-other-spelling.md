@@ -54,5 +54,8 @@ has a scalar or is already cleared, or if the dot is between two digits, as in t
 
 **What remains.** As in 0.4.0, an unmapped `"sale.buyer"` stays, with status 200, if `sale` is set to null while it is already null, as in a replay. It also stays if `sale` gets an array that is not empty, if a script assigns an object to it,
 or if the update clears a hidden path. A template's copy or a later rebuild then finds the value. Mapping `sale`, or sending both keys, avoids it.
+No rule can save these updates and be right. The source `{"a":null,"a.b":1}` and the update `{"a":null}` arise both where `a.b` is a path, and must go, and where it is a host name, and must stay (341). Home stores nothing that tells them apart.
+The same holds for an array or an assigned object. Only a 400 is right in both, and each such 400 is a known worse bug: in a replay it drops the update's other fields and undoes a sale (880), in a script it was 1112, and at a hidden path it is the leak 1110.
+
 A document that an earlier release gave both values keeps them until those keys are written again: nothing tells them from values that were indexed on purpose.
 The property test found that a patch with both a null and an empty object for one path can report `updated` when it is repeated, though no value changes.

@@ -6,6 +6,7 @@ import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
 import static dev.tidemark.home.leader.Writes.withCondition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ClusterVersion;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 class WriteRulesTest {
@@ -200,11 +203,7 @@ class WriteRulesTest {
                 withCondition(createIndexWrite("viewed", "{}"), tenth),
                 createUpdate("viewed", "{'doc':{'views':1}}"),
                 createDelete("relisted"));
-        TestTopology.TOPOLOGY
-                .nodes()
-                .forEach(node ->
-                        home.getMemberVersions().observeBuildNumber(node.name(), ClusterVersion.LATEST.getNumber()));
-        home.changeLeader();
+        upgradeCluster(home, ClusterVersion.LATEST);
 
         assertThat(home.write(
                         withCondition(createDelete("viewed"), eleventh),
@@ -215,6 +214,61 @@ class WriteRulesTest {
                         withCondition(createDelete("new"), eleventh)))
                 .map(WriteResult::getHttpStatus)
                 .containsExactly(200, 410, 404, 201, 201, 409);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAReplayedUpsertAfterAVersionedDeleteOfTheLastRelease(boolean createdByEarlierRelease) {
+        SimulatedHome home =
+                new SimulatedHome(1, Map.of(), createdByEarlierRelease ? ClusterVersion.V0_3 : ClusterVersion.V0_4);
+        home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
+        home.write(createDelete("earliest"));
+        if (createdByEarlierRelease) {
+            upgradeCluster(home, ClusterVersion.V0_4);
+            home.createIndex("other", "{}");
+        }
+        WriteCondition nullRow = new WriteCondition(VersionType.EXTERNAL_GTE, 0L, null, null);
+        home.write(createDelete("unversioned"), withCondition(createDelete("loaded"), nullRow));
+        assertThat(sendUpsertAndDelete(home)).containsExactly(201, 200);
+
+        upgradeCluster(home, ClusterVersion.LATEST);
+
+        assertThat(sendUpsertAndDelete(home)).containsExactly(410, 409);
+        assertThat(home.write(
+                        createIndexWrite("earliest", "{}"),
+                        createIndexWrite("unversioned", "{}"),
+                        createIndexWrite("loaded", "{}")))
+                .map(WriteResult::getHttpStatus)
+                .containsOnly(201);
+    }
+
+    /** An expected failure: the tombstone equals that of an unversioned delete. Once it passes, keep only the inner assertion. */
+    @Test
+    void refusesAReplayedUpsertAfterAVersionedDeleteOfAnyRelease() {
+        SimulatedHome home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
+        home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
+        sendUpsertAndDelete(home);
+        upgradeCluster(home, ClusterVersion.LATEST);
+
+        List<Integer> statuses = sendUpsertAndDelete(home);
+
+        assertThat(statuses).containsExactly(201, 409);
+        assertThatThrownBy(() -> assertThat(statuses).containsExactly(410, 409)).isInstanceOf(AssertionError.class);
+    }
+
+    private static List<Integer> sendUpsertAndDelete(SimulatedHome home) {
+        WriteOperation delete =
+                withCondition(createDelete("a"), new WriteCondition(VersionType.EXTERNAL, 101L, null, null));
+        return home.write(createUpdate("a", "{'doc':{},'doc_as_upsert':true}"), delete).stream()
+                .map(WriteResult::getHttpStatus)
+                .toList();
+    }
+
+    private static void upgradeCluster(SimulatedHome home, ClusterVersion version) {
+        TestTopology.TOPOLOGY
+                .nodes()
+                .forEach(node -> home.getMemberVersions().observeBuildNumber(node.name(), version.getNumber()));
+        home.changeLeader();
     }
 
     private static WriteOperation createDelete(String id) {
