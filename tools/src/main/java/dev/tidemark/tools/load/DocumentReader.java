@@ -39,6 +39,8 @@ public final class DocumentReader {
     private final String generatedIdPrefix =
             Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), 36) + "-";
 
+    private final DeferredDeletes deletes = new DeferredDeletes();
+    private boolean isAtEnd;
     private long rowCount;
 
     /**
@@ -119,6 +121,23 @@ public final class DocumentReader {
 
     /** Returns the next document, or null at the end. Rows that yield none go to {@code rejectionConsumer}. */
     public @Nullable Document readDocument(Consumer<Row.Rejected> rejectionConsumer) throws IOException {
+        if (file.findExportHeader().isPresent()) {
+            // An export has one row for each id.
+            return convertNextRow(rejectionConsumer);
+        }
+        while (!deletes.hasReadyDocument() && !isAtEnd) {
+            Document document = convertNextRow(rejectionConsumer);
+            if (document == null) {
+                isAtEnd = true;
+                deletes.releaseDeletes();
+            } else {
+                deletes.addDocument(document);
+            }
+        }
+        return deletes.pollDocument();
+    }
+
+    private @Nullable Document convertNextRow(Consumer<Row.Rejected> rejectionConsumer) throws IOException {
         for (Row row = file.readRow(); row != null; row = file.readRow()) {
             rowCount++;
             switch (row) {

@@ -215,6 +215,22 @@ class SourceConverterTest {
                 .contains(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            5; {'value':'a'} {'value':'b'} null
+            6; {'value':'a'} null {'value':'b'} null
+            """)
+    void omitsANullRowThatALaterRowOfItsVersionReplaces(int lastVersion, String expected) throws IOException {
+        String content = """
+                {"_id":"1","_version":5,"_source":{"value":"a"}}
+                {"_id":"1","_version":5,"_source":null}
+                {"_id":"2","_version":5,"_source":null}
+                {"_id":"1","_version":%d,"_source":{"value":"b"}}
+                """.formatted(lastVersion);
+
+        assertThat(convertRows(List.of("'type':'keyword'"), null, content)).containsExactly(expected.split(" "));
+    }
+
     private String convertRow(String mapping, String option, String content) throws IOException {
         return convertRows(List.of(mapping), option, content).getFirst();
     }
