@@ -16,6 +16,9 @@ CREATE TABLE IF NOT EXISTS listing_outbox (
 -- feed.sh moves a row of the outbox here if repeating it cannot succeed.
 CREATE TABLE IF NOT EXISTS listing_rejections (LIKE listing_outbox, reason text NOT NULL);
 
+-- Unless the search path names pg_temp, a caller's temporary table of the same name hides listings from the function.
+DO $$ BEGIN PERFORM set_config('search_path', current_setting('search_path') || ', pg_temp', false); END $$;
+
 -- It runs after the change, while the transaction has the lock of the listing, so each id's versions rise in commit order.
 -- It reads the table instead of NEW, because the triggers of a nested statement run before those of the outer one.
 -- Under REPEATABLE READ, the row lock raises a serialization failure if the snapshot has a deleted row of that id.

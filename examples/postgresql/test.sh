@@ -65,6 +65,29 @@ WITH repriced AS (UPDATE listings SET price = 40 WHERE id < 0 RETURNING id) SELE
 SQL
 check_feed 'Repriced and sold in one statement'
 
+# The rows are sold again below, so that the later steps have the same documents.
+run_sql <<'SQL'
+CREATE ROLE importer;
+CREATE ROLE seller;
+GRANT SELECT, INSERT ON listings TO importer;
+GRANT SELECT, UPDATE ON listings TO seller;
+SET ROLE importer;
+INSERT INTO listings VALUES (-4, 'Shelf', 50, 'active'), (-5, 'Stool', 50, 'draft');
+RESET ROLE;
+ALTER TABLE listings ENABLE ROW LEVEL SECURITY;
+CREATE POLICY read_all ON listings FOR SELECT USING (true);
+CREATE POLICY edit_drafts ON listings FOR UPDATE USING (status = 'draft') WITH CHECK (true);
+SET ROLE seller;
+UPDATE listings SET status = 'active' WHERE id = -5;
+SQL
+check_feed 'Listed by roles with few privileges'
+
+run_sql <<'SQL'
+CREATE TEMPORARY TABLE listings AS SELECT * FROM public.listings;
+UPDATE public.listings SET status = 'sold' WHERE id IN (-4, -5);
+SQL
+check_feed 'Sold beside a temporary table of the same name'
+
 run_sql <<<'INSERT INTO listing_outbox OVERRIDING SYSTEM VALUE SELECT * FROM sent_rows WHERE document IS NOT NULL AND version <= '"$listing_count"
 check_feed 'Replayed the first versions'
 

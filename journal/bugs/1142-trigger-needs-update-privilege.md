@@ -8,4 +8,4 @@
 
 **Fix.** The function runs as its owner, with a fixed search path, and fails if a policy would still hide a row.
 
-**Test.** `postgresql_trigger_needs_update_privilege`, which needs PostgreSQL and roles of its own.
+**Tests.** The step "Listed by roles with few privileges" of `examples/postgresql/test.sh`, which `ClientExamplesIT` runs, and the script `postgresql_trigger_needs_update_privilege`.
