@@ -94,14 +94,20 @@ class ChangeFeedIT {
         JsonNode secondPage = execute("GET /users/_changes?after_seq_no=0&size=1", "");
         JsonNode thirdPage = execute(
                 "GET /users/_changes?cursor=" + secondPage.required("cursor").asString(), "");
+        assertThat(secondPage.findValuesAsString("name")).containsExactly("1");
+        assertThat(thirdPage.findValuesAsString("name")).containsExactly("2");
         for (JsonNode page : List.of(secondPage, thirdPage)) {
-            assertThat(page.findValues("name")).hasSize(1);
             assertThat(page.findValues("earlier")).isEmpty();
             assertThat(page.findValues("later")).isEmpty();
         }
+        execute("PUT /users/_doc/3?refresh=true", "{'name':3,'earlier':3,'later':3}");
+        JsonNode changes = execute("GET /users/_changes?after_seq_no=0", "").required("changes");
+        assertThat(changes.findValuesAsString("name")).containsExactly("1", "2", "3");
+        assertThat(changes.findValues("earlier")).isEmpty();
+        assertThat(changes.findValues("later")).isEmpty();
         assertThat(execute("GET /users/_changes?after_seq_no=0&_source=later", "")
                         .findValues("_source"))
-                .hasSize(1)
+                .hasSize(2)
                 .allMatch(JsonNode::isEmpty);
 
         rebuildWithHiddenFields("users", "'later'", 3);
@@ -111,9 +117,12 @@ class ChangeFeedIT {
         execute("PUT /users/_doc/2?refresh=true", "{'name':3,'earlier':3,'later':3}");
         assertThat(execute("GET /users/_changes?after_seq_no=" + watermark, "").findValue("_source"))
                 .hasToString("{\"name\":3,\"earlier\":3}");
+        assertThat(execute("GET /users/_changes?_source=later&after_seq_no=" + watermark, "")
+                        .findValue("_source"))
+                .hasToString("{}");
         assertThat(execute("GET /users/_changes?after_seq_no=0&_source=false", "")
                         .required("changes"))
-                .hasSize(3);
+                .hasSize(4);
     }
 
     @Test

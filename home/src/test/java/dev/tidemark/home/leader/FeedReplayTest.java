@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,12 @@ class FeedReplayTest {
             return next;
         }
     }
+
+    /** The events of one id, their order with rewinds, and the database's row after them, which is null if it is deleted. */
+    private record Feed(
+            List<Event> events,
+            List<Event> deliveries,
+            @Nullable Map<String, Integer> row) {}
 
     private record Delivery(Event event, WriteResult result) {}
 
@@ -268,6 +275,104 @@ class FeedReplayTest {
         Map<String, DocumentRecord> recordsById = collectLastRecords(home);
         rowsById.forEach(
                 (id, row) -> assertThat(parseRow(recordsById.get(id))).as(id).isEqualTo(row));
+    }
+
+    /** Index operations and deletes may have versions, also equal ones. The oracle is the database's row, and reads no response. */
+    @Property(tries = 24)
+    void convergesToTheRowOfTheDatabaseInAMixedFeed(
+            @ForAll long seed, @ForAll AllowRecreate allowRecreate, @ForAll boolean skipWrites) {
+        SimulatedHome home = createHome(seed, allowRecreate, skipWrites);
+        Random random = new Random(seed);
+        List<Feed> feeds = Stream.generate(() -> generateMixedFeed(random, allowRecreate))
+                .limit(FEED_COUNT)
+                .toList();
+        for (int index = 0; index < FEED_COUNT; index++) {
+            deliverEvents(home, "id" + index, feeds.get(index).deliveries());
+        }
+
+        Map<String, DocumentRecord> recordsById = collectLastRecords(home);
+        int exactCount = 0;
+        for (int index = 0; index < FEED_COUNT; index++) {
+            Feed feed = feeds.get(index);
+            Object source = parseRow(recordsById.get("id" + index));
+            List<Action> ambiguousActions = listAmbiguousActions(feed, true);
+            // Only under ALWAYS does an unversioned index operation undo an ambiguous delete.
+            if (allowRecreate != AllowRecreate.ALWAYS
+                    && listAmbiguousActions(feed, false).contains(Action.DELETE)) {
+                continue;
+            }
+            if (ambiguousActions.isEmpty()) {
+                assertThat(source).as("%s", feed).isEqualTo(feed.row());
+                exactCount++;
+            } else if (!ambiguousActions.contains(Action.DELETE)) {
+                assertThat(source).as("%s", feed).isNotNull();
+            }
+        }
+        assertThat(exactCount).isGreaterThan(FEED_COUNT / 2);
+    }
+
+    /**
+     * If the last event that replaces the whole document is a versioned index operation, returns the actions of the
+     * earlier unversioned events that were delivered after its version. Home cannot distinguish them from new writes,
+     * which a repetition of that operation must not undo.
+     */
+    private static List<Action> listAmbiguousActions(Feed feed, boolean unversionedIndexReplaces) {
+        List<Event> events = feed.events();
+        Event replacement = events.reversed().stream()
+                .filter(event ->
+                        (event.action() == Action.INDEX && (unversionedIndexReplaces || event.condition() != null))
+                                || event.action() == Action.DELETE)
+                .findFirst()
+                .orElse(null);
+        if (replacement == null || replacement.action() == Action.DELETE || replacement.condition() == null) {
+            return List.of();
+        }
+        return feed.deliveries().stream()
+                .dropWhile(event -> event.condition() == null
+                        || event.condition().version() < replacement.condition().version())
+                .filter(event -> event.condition() == null
+                        && event.action() != Action.CREATE
+                        && events.indexOf(event) < events.indexOf(replacement))
+                .map(Event::action)
+                .toList();
+    }
+
+    /** Each event is valid after those before it, so only a versioned one follows a versioned delete. */
+    private static Feed generateMixedFeed(Random random, AllowRecreate allowRecreate) {
+        List<Event> events = new ArrayList<>();
+        Map<String, Integer> row = null;
+        boolean hasVersionedTombstone = false;
+        long version = random.nextBoolean() ? 0 : 100;
+        for (int eventCount = 1 + random.nextInt(10); events.size() < eventCount; ) {
+            Action action = Action.values()[random.nextInt(Action.values().length)];
+            boolean versioned = (action == Action.INDEX || action == Action.DELETE) && random.nextInt(3) > 0;
+            boolean canCreate = events.isEmpty()
+                    || ((versioned || !hasVersionedTombstone)
+                            && (allowRecreate == AllowRecreate.ALWAYS
+                                    || (allowRecreate == AllowRecreate.TRUE
+                                            && (versioned || action == Action.CREATE))));
+            boolean valid = switch (action) {
+                case INDEX, UPSERT -> row != null || canCreate;
+                case CREATE -> row == null && canCreate;
+                case UPDATE -> row != null;
+                case INCREMENT -> false;
+                case DELETE -> true;
+            };
+            if (!valid) {
+                continue;
+            }
+            WriteCondition condition = null;
+            if (versioned) {
+                boolean gte = random.nextBoolean();
+                boolean followsVersionedPut = row != null && events.getLast().condition() != null;
+                version += random.nextInt(gte && (action == Action.DELETE || followsVersionedPut) ? 0 : 1, 3);
+                condition = createVersion(gte ? EXTERNAL_GTE : EXTERNAL, version);
+            }
+            events.add(new Event(action, Map.of("f" + random.nextInt(3), events.size()), condition));
+            row = events.getLast().applyTo(row);
+            hasVersionedTombstone = row == null && (hasVersionedTombstone || versioned);
+        }
+        return new Feed(events, addRewinds(random, events), row);
     }
 
     /** Each event but a create has a version with {@code versionProbability}. Only an {@code external_gte} delete repeats one. */

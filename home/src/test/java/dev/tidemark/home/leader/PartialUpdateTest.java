@@ -188,6 +188,7 @@ class PartialUpdateTest {
         updateDocument("{'order':null}");
 
         String source = home.getLastSource();
+        assertThat(source).isEqualTo("{'order':null,'order.buyer':'anna'}");
         assertThatThrownBy(() -> assertThat(source).isEqualTo("{'order':null}")).isInstanceOf(AssertionError.class);
     }
 

@@ -14,11 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import net.jqwik.api.statistics.Statistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,8 +127,11 @@ class DottedPathResolverTest {
     @Property(tries = 20_000, seed = "1")
     void matchesMergeOfFlattenedDocuments(@ForAll long seed, @ForAll boolean indented) {
         Random random = new Random(seed);
-        ObjectNode source = generateObject(random, "", 3);
-        ObjectNode patch = generateObject(random, "", 3);
+        checkMerge(generateObject(random, "", 3), generateObject(random, "", 3), indented);
+    }
+
+    /** A refusal must have its exact cause. The pair is then merged without that check, or with a complete point. */
+    private static void checkMerge(ObjectNode source, ObjectNode patch, boolean indented) {
         List<Entry> patchEntries = flattenDocument(patch, List.of());
         List<Entry> expected = flattenDocument(source, patchEntries);
         expected.addAll(patchEntries);
@@ -140,24 +144,32 @@ class DottedPathResolverTest {
                         .anyMatch(value -> value.startsWith(entry.path + ".") && !value.endsWith("=null")))
                 .toList();
 
+        AtomicBoolean refusesClear = new AtomicBoolean();
         SourceMerger.Merged merged;
         try {
-            merged = indented
-                    ? mergeSource(" " + source.toPrettyString() + "\n", patch.toPrettyString())
-                    : mergeSource(source.toString(), patch.toString());
+            merged = mergeSource(
+                    indented ? " " + source.toPrettyString() + "\n" : source.toString(),
+                    indented ? patch.toPrettyString() : patch.toString(),
+                    () -> {
+                        refusesClear.set(true);
+                        return true;
+                    });
         } catch (ApiException e) {
-            boolean changesPartOfPoint = patchEntries.stream()
-                    .anyMatch(entry -> FIELD_PATHS.contains(entry.path)
-                            && entry.isMergedObject()
-                            && storedEntries.stream().anyMatch(stored -> stored.path.equals(entry.path)));
-            assertThat(e.getReason().startsWith("cannot clear") ? !clearedPrefixes.isEmpty() : changesPartOfPoint)
-                    .as(source + " + " + patch + ": " + e.getReason())
-                    .isTrue();
-            Statistics.collect("refused");
+            Entry partialPoint = patchEntries.stream()
+                    .filter(entry ->
+                            e.getReason().matches("cannot update only .* of the geo point \\[" + entry.path + "].*")
+                                    && storedEntries.stream().anyMatch(entry::damagesPoint))
+                    .findFirst()
+                    .orElseThrow(() -> new AssertionError(source + " + " + patch + ": " + e.getReason()));
+            ((ObjectNode) partialPoint.value).put("geohash", 0);
+            checkMerge(source, patch, indented);
             return;
         }
-        Statistics.collect("merged");
-        Statistics.coverage(coverage -> coverage.check("merged").percentage(percentage -> percentage > 80));
+        if (refusesClear.get()) {
+            assertThat(clearedPrefixes).as("refused: " + source + " + " + patch).isNotEmpty();
+            assertThatThrownBy(() -> mergeSource(source.toString(), patch.toString()))
+                    .hasMessageStartingWith("cannot clear");
+        }
 
         JsonNode actual = Json.MAPPER.readTree(merged.source());
         String description = source + " + " + patch + " = " + actual;
@@ -166,7 +178,7 @@ class DottedPathResolverTest {
                 .isEqualTo(listValues(expected));
         assertThat(clearedPrefixes)
                 .as("not refused: " + description)
-                .allMatch(prefix -> prefix.mayBeIndependent(storedEntries, patchEntries));
+                .allMatch(prefix -> refusesClear.get() || prefix.mayBeIndependent(storedEntries, patchEntries));
         assertThat(merged.changed()).as(description).isEqualTo(!actual.equals(source));
         boolean hasOverlappingEntries = patchEntries.stream()
                 .anyMatch(entry -> patchEntries.stream()
@@ -174,14 +186,27 @@ class DottedPathResolverTest {
                                 .count()
                         > (entry.isMergedObject() ? 0 : 1));
         if (!hasOverlappingEntries) {
-            assertThat(mergeSource(actual.toString(), patch.toString()).changed())
+            assertThat(mergeSource(actual.toString(), patch.toString(), refusesClear::get)
+                            .changed())
                     .as("repeated: " + description)
                     .isFalse();
         }
     }
 
     /** A member with its full path. */
-    private record Entry(String path, JsonNode value) {
+    private record Entry(String path, JsonNode value, boolean isInArray) {
+        /** Returns whether this entry of the patch is a part of a point that cannot merge into {@code stored}. */
+        boolean damagesPoint(Entry stored) {
+            if (!FIELD_PATHS.contains(path) || !isMergedObject() || !stored.path.equals(path)) {
+                return false;
+            }
+            boolean lacksKeys = stored.value.isObject()
+                    ? stored.value.has("geohash")
+                            && !stored.value.propertyNames().containsAll(value.propertyNames())
+                    : !stored.value.isNull();
+            return lacksKeys || (stored.isInArray && !isInArray);
+        }
+
         boolean isMergedObject() {
             return value.isObject() && !(FIELD_PATHS.contains(path) && value.has("geohash"));
         }
@@ -210,19 +235,20 @@ class DottedPathResolverTest {
     /** Returns the entries of {@code document} that none of {@code patchEntries} replaces. */
     private static List<Entry> flattenDocument(JsonNode document, List<Entry> patchEntries) {
         List<Entry> entries = new ArrayList<>();
-        addEntries("", document, patchEntries, entries);
+        addEntries("", document, false, patchEntries, entries);
         return entries;
     }
 
-    private static void addEntries(String prefix, JsonNode node, List<Entry> patchEntries, List<Entry> entries) {
+    private static void addEntries(
+            String prefix, JsonNode node, boolean isInArray, List<Entry> patchEntries, List<Entry> entries) {
         if (node.isArray()) {
-            node.forEach(element -> addEntries(prefix, element, patchEntries, entries));
+            node.forEach(element -> addEntries(prefix, element, true, patchEntries, entries));
         }
         node.forEachEntry((name, value) -> {
-            Entry entry = new Entry(prefix + name, value);
+            Entry entry = new Entry(prefix + name, value, isInArray);
             if (patchEntries.stream().noneMatch(patchEntry -> patchEntry.replacesEntry(entry))) {
                 entries.add(entry);
-                addEntries(entry.path + ".", value, patchEntries, entries);
+                addEntries(entry.path + ".", value, isInArray, patchEntries, entries);
             }
         });
     }
@@ -267,8 +293,12 @@ class DottedPathResolverTest {
     }
 
     private static SourceMerger.Merged mergeSource(String source, String patch) {
+        return mergeSource(source, patch, () -> false);
+    }
+
+    private static SourceMerger.Merged mergeSource(String source, String patch, BooleanSupplier skipsClearCheck) {
         return SourceMerger.mergeSource(
-                source.getBytes(UTF_8), patch.getBytes(UTF_8), ROOT_PATH, Integer.MAX_VALUE, () -> false);
+                source.getBytes(UTF_8), patch.getBytes(UTF_8), ROOT_PATH, Integer.MAX_VALUE, skipsClearCheck);
     }
 
     private static Schema createSchema(String properties) {
