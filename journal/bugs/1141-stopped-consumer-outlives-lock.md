@@ -8,4 +8,4 @@
 
 **Fix.** The consumer inherits the lock.
 
-**Test.** `changes_stopped_consumer_outlives_lock`, which signals a process group, so no Java test replaces it.
+**Tests.** `ChangesCommandTest.keepsTheLockOfAConsumerWhoseParentHasEnded`, and the script `changes_stopped_consumer_outlives_lock`, which signals a process group.

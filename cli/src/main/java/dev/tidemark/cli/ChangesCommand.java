@@ -1,6 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.tools.changes.ConsumerCommand;
+import dev.tidemark.tools.changes.CursorLock;
 import dev.tidemark.tools.changes.FeedPosition;
 import dev.tidemark.tools.changes.FeedReader;
 import dev.tidemark.tools.client.RestClient;
@@ -55,8 +56,11 @@ final class ChangesCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ConsumerCommand consumer = createConsumer();
-        try (RestClient client = gateway.createClient()) {
+        checkOptions();
+        try (CursorLock _ = cursorFile == null ? null : new CursorLock(cursorFile);
+                RestClient client = gateway.createClient()) {
+            ConsumerCommand consumer =
+                    cursorFile == null || command == null ? null : new ConsumerCommand(command, cursorFile);
             FeedReader reader = new FeedReader(
                     gateway.openTarget(client),
                     indexName,
@@ -79,9 +83,9 @@ final class ChangesCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private @Nullable ConsumerCommand createConsumer() throws IOException, InterruptedException {
+    private void checkOptions() throws IOException {
         if (cursorFile == null && command == null) {
-            return null;
+            return;
         }
         if (cursorFile == null || command == null || command.isBlank()) {
             throw new ParameterException(
@@ -93,7 +97,6 @@ final class ChangesCommand implements Callable<Integer> {
         if (!Files.isDirectory(directory)) {
             throw new NoSuchFileException(directory.toString());
         }
-        return new ConsumerCommand(command, cursorFile);
     }
 
     private void savePosition(FeedPosition position) throws IOException {

@@ -28,6 +28,18 @@ class ChangeCursorTest {
     }
 
     @Test
+    void expiresAPositionOfAnotherClusterAboveTheWatermark() {
+        ChangeCursor cursor = ChangeCursor.decodeCursor(new ChangeCursor(3, 100, 7)
+                .advanceTo(200, RESTORED_HISTORY)
+                .withVisibilityFingerprint(SourceVisibility.ALL.fingerprint())
+                .encodeCursor());
+
+        cursor.checkHistory(History.EMPTY.appendEpoch(7, 1), 50);
+        assertThatThrownBy(() -> cursor.checkHistory(History.EMPTY.appendEpoch(9, 1), 50))
+                .hasMessageContaining("another cluster");
+    }
+
+    @Test
     void recognizesPositionsThatARestoreHasSkipped() {
         Tick tick = new Tick(5_000, 9, 1);
         ChangeBatch batch =
