@@ -17,9 +17,26 @@ With all three relays up, or two that kept running, nothing waits.
 
 **Rejected.** Trusting an expired witness: the relay may have run on another machine meanwhile. Asking the index nodes: they store their served position up to a second late, and often share the relay's disk.
 
+## An index node that starts late
+
+With two empty relays, only the index nodes know what the region has served. The relays waited for their reports only for the liveness timeout. One emptied index node was then enough to serve the new history, and the node that knew better
+reported the mismatch afterwards.
+
+**Fix.** A relay that has not voted proposes no first point after a bootstrap, restore or possible rollback before every active index node has reported (`ReadPointService.awaitsServedPositions`). A drain ends the wait, and the relay logs the names.
+[860](860-old-and-empty-relay-disks.md) and the late hold of [299](299-write-after-lost-disks-revives-document.md) add the other witnesses: an index node beside old relay disks, and any other region that has the lost writes.
+
+**Cost.** A new or emptied region serves once all its index nodes have started, or the dead ones are drained.
+
+**Rejected.** The same wait for relays that have voted. A power loss of home and of a region, with one dead index node, would then need an operator.
+
+**Test.** `ServedHistoryTest.emptyRelaysPassARollbackOnlyOnceEveryIndexNodeHasReportedOrIsDrained`. Its first version passed without the fix, because the last report of a killed index node reached the new relays. No script.
+
 ## What remains: both copies of the point are lost
 
 If C is then started empty or drained, while B's disk is old, two of three relays have lost their disks, which is outside the fault model. The same holds if the lost history had replaced C, and its successor is down.
 
 In execution 1, everything loses power at position S, and C's disk is destroyed. In execution 2, B and C serve a later delete; then home, B and the index nodes return to their disks of S, and C's disk is destroyed. All disks and
 messages that exist afterwards are equal. Execution 1 has one lost disk, which must be survived, so the region answers at S in both.
+
+Likewise, a region whose every disk is empty equals a new one. `ServedHistoryTest.followsAnotherHistoryWithoutAReseedOnceEveryDiskIsLost` is the expected failure. A gateway that kept running could know the lost point, but it keeps no
+history, and refusing on its memory would stop it for good beside a cluster that was emptied on purpose.

@@ -303,6 +303,7 @@ public final class ReadPointService implements RelayObserver {
     private void proposeCandidate() {
         if (!register.isRecovered()
                 || hasServedOtherHistory()
+                || awaitsServedPositions()
                 || (replicas.isCollectingFirstReports()
                         && !context.getTopology().listNodes(region, Role.INDEX).stream()
                                 .allMatch(replicas::isLive))) {
@@ -313,6 +314,17 @@ public final class ReadPointService implements RelayObserver {
             exchangedSinceProbe = true;
             runExchange(candidate);
         });
+    }
+
+    /**
+     * After two lost registers, only an index node can know a point of a history that home has lost. So a relay that has not voted
+     * proposes the first point after a restore or a possible rollback only once every active index node has reported.
+     */
+    private boolean awaitsServedPositions() {
+        return !store.getDurableState().voted()
+                && !register.getPointEpoch()
+                        .hasPassedRestores(history, register.getSyncedTick().seqNo())
+                && servedHistories.awaitsReports(context.getTopology().listActiveNodes(region, Role.INDEX));
     }
 
     private void runExchange(EpochTick candidate) {

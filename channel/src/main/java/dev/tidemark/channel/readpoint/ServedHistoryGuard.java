@@ -25,6 +25,7 @@ final class ServedHistoryGuard {
     private final Map<String, Long> reportNanosByNode = new TreeMap<>();
     private final Map<String, ServedPosition> positionsByNode = new TreeMap<>();
     private final Set<String> conflictingNodes = new TreeSet<>();
+    private List<String> loggedMissingNodes = List.of();
     private History history = History.EMPTY;
     private long headSeqNo;
 
@@ -58,6 +59,20 @@ final class ServedHistoryGuard {
                         && !activeNodes.contains(entry.getKey()));
         positionsByNode.keySet().retainAll(reportNanosByNode.keySet());
         conflictingNodes.retainAll(reportNanosByNode.keySet());
+    }
+
+    boolean awaitsReports(List<String> nodes) {
+        List<String> missingNodes = nodes.stream()
+                .filter(node -> !positionsByNode.containsKey(node))
+                .toList();
+        if (!missingNodes.isEmpty() && !missingNodes.equals(loggedMissingNodes)) {
+            LOG.warn(
+                    "home was bootstrapped, restored or rebooted, and the index nodes {} may have served later writes; this empty relay"
+                            + " publishes a read point once they report. Start or drain them",
+                    missingNodes);
+            loggedMissingNodes = missingNodes;
+        }
+        return !missingNodes.isEmpty();
     }
 
     boolean hasConflict() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
@@ -49,13 +50,56 @@ class ServedHistoryTest {
         assertThat(region.reportedStatuses.getLast().link().historyMismatch()).isFalse();
     }
 
+    /** Only index-1 knows the lost history. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyRelaysPassARollbackOnlyOnceEveryIndexNodeHasReportedOrIsDrained(boolean isDrained) {
+        loseRelaysAndSecondIndexNode();
+        region.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(region.views.values())
+                .isNotEmpty()
+                .allMatch(view -> view.point().equals(Tick.ZERO));
+
+        if (isDrained) {
+            drainFirstIndexNode();
+        } else {
+            region.startIndexNode("index-1");
+        }
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.views.values().stream().anyMatch(view -> view.point().seqNo() > 0))
+                .isEqualTo(isDrained);
+        assertThat(region.reportedStatuses.getLast().link().needsReseed()).isEqualTo(!isDrained);
+    }
+
+    /** An expected failure: no disk of the region knows the lost history, as in a new region. Once it passes, expect the mismatch. */
     @Test
-    void forgetsTheConflictOfANodeOnceItIsBothDrainingAndStopped() {
+    void followsAnotherHistoryWithoutAReseedOnceEveryDiskIsLost() {
+        loseRelaysAndSecondIndexNode();
+        region.indexDisks.remove("index-1");
+        region.startIndexNode("index-1");
+        region.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(region.views.values())
+                .isNotEmpty()
+                .allMatch(view -> view.point().seqNo() > 0);
+        assertThat(region.reportedStatuses.getLast().link().needsReseed()).isFalse();
+    }
+
+    private void loseRelaysAndSecondIndexNode() {
         SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
         region.simulation.runFor(Duration.ofSeconds(3));
-        region.network.getProcess("index-2").kill();
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> region.network.getProcess(node).kill());
+        // Otherwise their last reports reach the new relays.
         region.simulation.runFor(Duration.ofSeconds(1));
-        restartRelaysEmpty(new History(List.of(new History.Epoch(8, 1))));
+        restartRelaysEmpty(History.EMPTY.appendEpoch(LegacyEpochs.createRollbackEpochId(8), 1));
+        region.views.clear();
+        region.indexDisks.remove("index-2");
+        region.startIndexNode("index-2");
+    }
+
+    private void drainFirstIndexNode() {
         region.commitTopology(_ -> new Topology(
                 "us",
                 region.catalog.topology().nodes(),
@@ -63,6 +107,16 @@ class ServedHistoryTest {
                 Map.of(),
                 LogMembership.DEFAULT,
                 List.of()));
+    }
+
+    @Test
+    void forgetsTheConflictOfANodeOnceItIsBothDrainingAndStopped() {
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.network.getProcess("index-2").kill();
+        region.simulation.runFor(Duration.ofSeconds(1));
+        restartRelaysEmpty(new History(List.of(new History.Epoch(8, 1))));
+        drainFirstIndexNode();
         region.simulation.runFor(Duration.ofSeconds(12));
         assertThat(region.reportedStatuses.getLast().link().needsReseed()).isTrue();
 

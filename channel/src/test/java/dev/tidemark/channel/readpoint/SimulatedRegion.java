@@ -67,7 +67,7 @@ final class SimulatedRegion {
     final Map<String, Long> reportedPointSeqNos = new HashMap<>();
     final Set<String> failedDiskNodes = new HashSet<>();
     List<String> reportedDownNodes = List.of();
-    private final Map<String, SimulatedDisk> indexDisks = new TreeMap<>();
+    final Map<String, SimulatedDisk> indexDisks = new TreeMap<>();
 
     /** The catalogs after the first, which differ only in the topology. */
     private final List<Catalog> laterCatalogs = new ArrayList<>();
