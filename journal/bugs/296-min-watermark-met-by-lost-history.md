@@ -16,9 +16,26 @@
 
 **Cost.** The first write of a deployed cluster has a `_seq_no` of about 1.8e15. A write's response has about 60 more bytes. After a skip of 10^12, positions are ahead of the clock for up to 12 days.
 
-## What remains: a bare number, with a clock behind the lost history
+## Bare numbers that the history has skipped
 
-The same script without `--epoch` still gets 404. Region R has watermark W in history H, and is then cut off.
+An independent model reader of the records noted that every restore met the bare `_seq_no` of a lost write, with correct clocks too: the new watermark is simply higher.
+
+**Fix.** The history records each range of positions that home skips (`History.skippedRanges`, from cluster version 0.5), and a region answers 412 to a bare number in one.
+
+- A restore skips every position after the backup. The first leader after a possible rollback now skips at once too. Before, its catalog and tick took the positions of the first two lost writes.
+- The record that ends a write hold removes the loaded positions from those ranges (`LoadedPositions`), so a recovered write is met again. After `--allow-missing-writes` it removes none.
+- A cut-off region refuses a number of the new history that its own has skipped. That closes the script's case, in which the clock was behind.
+
+**A side effect that the jump needed a guard for.** Home took a relay's position at or below its own as a sign that the relay follows it. After the jump every lost position is such a one, so `LostHistoryGuard.followsThisHistory` excludes skipped ones.
+
+**Cost.** Up to two ranges in the catalog for each reboot. A number that no response has returned, such as the watermark plus one, gets 412 if home skips it. A client that keeps the watermark of a lost state gets 412 until it takes the one in that refusal.
+Positions that were skipped before cluster version 0.5 are not recorded.
+
+**Tests.** `SkippedPositionsTest`, `FreshnessDemandTest`; `core_restore_lowers_seq_no`, `operator_move_home_lowers_watermark` and `operator_min_watermark_met_by_lost_history --clock-set-back` on real processes.
+
+## What remains: a bare number that both histories have used
+
+That needs a clock which returns into the positions of the lost history. `FreshnessDemandTest.acceptsABarePositionThatALostHistoryHasUsedToo` is the expected failure. Region R has watermark W in history H, and is then cut off.
 
 | | execution 1 | execution 2 | execution 3 |
 | --- | --- | --- | --- |
@@ -37,4 +54,4 @@ Each way out breaks one of those two premises, or changes the request, which the
 | Home waits for every region after a reboot | A six-hour cut then stops all writes. It also misses a region that was added after S. |
 | A lease: R refuses bare numbers some time after its last contact, and home waits that long after a reboot | Exact, but every client that sends its last `_seq_no` gets 412 throughout every ordinary cut, against P4. |
 | Refuse bare numbers always | Breaks every such client, and those that cannot read response headers. |
-| Random positions, with R refusing those that its history has skipped | Only lowers the probability: positions must rise and stay below 2^53. The API also permits any N. |
+| Random positions, with R refusing those that its history has skipped | The refusal is built. Random positions would only lower the probability, since they must rise and stay below 2^53. |

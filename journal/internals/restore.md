@@ -122,11 +122,11 @@ which takes further disk. A shard whose last replica is lost meanwhile answers 5
 | Watermarks never decrease | Kept. A re-seed continues at the wall clock, above every position of the lost history. |
 | Generations never decrease | Kept. The new number is 100 above the highest that home or a region reports. |
 | `_seq_no` increases | Kept by `restore`, after which home continues at the wall clock. An empty or rolled-back home repeats only positions that no region holds; see below. |
-| `min_watermark` reads your write | Kept for writes to the restored home. The bare `_seq_no` of a lost write is met by the new watermark, without that write; with its epoch it gets 412, also after a load of the exports. |
+| `min_watermark` reads your write | Kept for writes to the restored home. The bare `_seq_no` of a lost write gets 412 until the exports have ended the hold, and for good after `--allow-missing-writes` or `--skip-exports`. With its epoch it gets 412 in each case. |
 
 To continue at the wall clock, the leader takes the microseconds since 1970, about 1.8 × 10<sup>15</sup>, as the next position. No log grows that fast, so no lost
-history meets it as a `min_watermark`. Log nodes that have all restarted cannot know whether they have lost writes, so their first write does the same, as
-does the first after `tidemark bootstrap`. This can also happen when a node that has seen no write since its start becomes the leader.
+history meets it as a `min_watermark`. Log nodes that have all restarted cannot know whether they have lost writes, so their first leader does the same, as
+does the first write after `tidemark bootstrap`. This can also happen when a node that has seen no write since its start becomes the leader.
 
 It fails if the clock is behind the lost history. Home then skips 10<sup>12</sup> positions, 12 days of that clock, if it knows a later position than the clock's. A region that is cut off may
 meet a bare `_seq_no` with the lost history, or need another re-seed. `refresh`, `_refresh` and a [`min_watermark` with an epoch](../../docs/api.md#freshness) compare histories, and need no clock.

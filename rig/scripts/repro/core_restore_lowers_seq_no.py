@@ -2,8 +2,8 @@
 
 An ordinary restart of the log nodes after the backup moves the positions to the wall clock (1.8e15). `restore` adds
 only 1e12 to the backup's position, and the restored home skips no further once every region follows it. That is so
-whenever the regions start empty, as in "Move home to another region". A reader that sends its last watermark, or the
-`_seq_no` of a lost write, as `min_watermark` then gets 412 for ever. With --control, no restart follows the backup.
+whenever the regions start empty, as in "Move home to another region". The `_seq_no` of the lost write must then get 412
+as a `min_watermark` because the history lacks it, at a higher watermark. With --control, no restart follows the backup.
 """
 
 import shutil
@@ -49,8 +49,12 @@ def reproduce() -> list[str]:
             violations.append(f"the first write after the restore has _seq_no {seq_no}, expected above {lost_seq_no}")
         refresh_region(url)
         response = send_request("GET", f"{url}/listings/_doc/new?min_watermark={lost_seq_no}")
-        if response.status != 200:
-            violations.append(f"min_watermark={lost_seq_no} got {response.status}: {response.body['error']['reason']}")
+        if response.status != 412 or "lacks the write" not in response.body["error"]["reason"]:
+            violations.append(f"min_watermark={lost_seq_no} of a lost write got {response.status}: {response.body}")
+        if int(response.headers["x-tidemark-watermark"]) <= lost_seq_no:
+            violations.append(f"the watermark is {response.headers['x-tidemark-watermark']}, below {lost_seq_no}")
+        if (status := send_request("GET", f"{url}/listings/_doc/new?min_watermark={seq_no}").status) != 200:
+            violations.append(f"min_watermark={seq_no} of the new write got {status}, expected 200")
         return violations
 
 

@@ -525,13 +525,17 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         connection.sendText(RawConnection.formatHead(
                 "GET /items?min_watermark=7&max_lag=9s", 0, "X-Tidemark-Min-Watermark: 8", "X-Tidemark-Max-Lag: 2s"));
         Response response = connection.readResponse();
-        assertThat(response.getText())
-                .contains(new FreshnessDemand(8, Duration.ofSeconds(2), Duration.ofSeconds(1)).toString());
+        assertThat(response.getText()).contains(describeBareDemand(7, 8));
         assertThat(response.headers())
                 .containsEntry("X-Tidemark-Watermark", "5")
                 .containsEntry("X-Tidemark-Generation", "1")
                 .containsEntry("X-Tidemark-Lag-Ms", "100")
                 .containsEntry("X-Tidemark-Stale", "false");
+    }
+
+    private static String describeBareDemand(long firstSeqNo, long secondSeqNo) {
+        var positions = List.of(new History.Position(firstSeqNo, 0), new History.Position(secondSeqNo, 0));
+        return new FreshnessDemand(8, positions, Duration.ofSeconds(2), Duration.ofSeconds(1)).toString();
     }
 
     @Test
@@ -574,7 +578,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         for (String path : List.of("/items", "/_cat/indices")) {
             String demands = "?min_watermark=8&min_watermark=7&max_lag=2s&max_lag=9s";
             assertThat(connection.execute("GET " + path + demands, "").getText())
-                    .contains(new FreshnessDemand(8, Duration.ofSeconds(2), Duration.ofSeconds(1)).toString());
+                    .contains(describeBareDemand(8, 7));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidemark.core.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -16,30 +17,50 @@ import org.jspecify.annotations.Nullable;
  * @param reseedSeqNo the catalog record of the latest re-seed, or 0. It supersedes every earlier position of any
  *     history, and a log that has reached it serves no record at or before it.
  * @param resumeSeqNo the position, from the wall clock, at which the first leader after a restore continued, or 0. It orders two restored groups.
+ * @param skippedRanges the positions that have no record, in ascending order, from cluster version 0.5 on. A write of another history may
+ *     have one. Omits those whose writes an export has brought into this history.
  */
 public record History(
         List<Epoch> epochs,
         long reseedSeqNo,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long resumeSeqNo) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long resumeSeqNo,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SkippedRange> skippedRanges) {
     public static final History EMPTY = new History(List.of());
 
     /** The positions that a restore or a re-seed leaves unused without a clock: those of a year at 30,000 records per second. */
     public static final long SKIPPED_SEQ_NO_COUNT = 1_000_000_000_000L;
+
+    public History {
+        skippedRanges = Objects.requireNonNullElse(skippedRanges, List.of());
+    }
 
     public History(List<Epoch> epochs) {
         this(epochs, 0);
     }
 
     public History(List<Epoch> epochs, long reseedSeqNo) {
-        this(epochs, reseedSeqNo, 0);
+        this(epochs, reseedSeqNo, 0, List.of());
     }
 
     public History withReseedSeqNo(long seqNo) {
-        return new History(epochs, seqNo, resumeSeqNo);
+        return new History(epochs, seqNo, resumeSeqNo, skippedRanges);
     }
 
     public History withResumeSeqNo(long seqNo) {
-        return new History(epochs, reseedSeqNo, seqNo);
+        return new History(epochs, reseedSeqNo, seqNo, skippedRanges);
+    }
+
+    public History withSkippedRanges(List<SkippedRange> ranges) {
+        return new History(epochs, reseedSeqNo, resumeSeqNo, ranges);
+    }
+
+    public History appendSkippedRange(SkippedRange range) {
+        return withSkippedRanges(
+                Stream.concat(skippedRanges.stream(), Stream.of(range)).toList());
+    }
+
+    public boolean hasSkipped(long seqNo) {
+        return skippedRanges.stream().anyMatch(range -> range.firstSeqNo() <= seqNo && seqNo <= range.lastSeqNo());
     }
 
     /**
@@ -66,6 +87,8 @@ public record History(
         }
     }
 
+    public record SkippedRange(long firstSeqNo, long lastSeqNo) {}
+
     /** The record at {@code seqNo} in the log of the leader of {@code epochId}. It may precede that epoch. */
     public record Position(long seqNo, long epochId) {
         public static final Position NONE = new Position(0, 0);
@@ -87,15 +110,20 @@ public record History(
      * records. Both must be known through that position, as a running home's is.
      */
     public long findCommonSeqNo(long seqNo, History other) {
+        int commonCount = countCommonEpochs(other);
+        return Stream.concat(
+                        epochs.stream().skip(commonCount), other.epochs.stream().skip(commonCount))
+                .mapToLong(epoch -> epoch.firstSeqNo() - 1)
+                .reduce(seqNo, Math::min);
+    }
+
+    int countCommonEpochs(History other) {
         int commonCount = 0;
         while (commonCount < Math.min(epochs.size(), other.epochs.size())
                 && epochs.get(commonCount).equals(other.epochs.get(commonCount))) {
             commonCount++;
         }
-        return Stream.concat(
-                        epochs.stream().skip(commonCount), other.epochs.stream().skip(commonCount))
-                .mapToLong(epoch -> epoch.firstSeqNo() - 1)
-                .reduce(seqNo, Math::min);
+        return commonCount;
     }
 
     /** Returns the first position that the latest restore has skipped, or 0 if there is none. This history must be known through {@code seqNo}. */
@@ -138,7 +166,8 @@ public record History(
     }
 
     History appendEpoch(Epoch epoch) {
-        return new History(Stream.concat(epochs.stream(), Stream.of(epoch)).toList(), reseedSeqNo, resumeSeqNo);
+        return new History(
+                Stream.concat(epochs.stream(), Stream.of(epoch)).toList(), reseedSeqNo, resumeSeqNo, skippedRanges);
     }
 
     /** Returns whether both histories descend from the same bootstrap. */

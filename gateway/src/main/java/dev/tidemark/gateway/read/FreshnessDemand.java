@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The freshness that a read demands.
  *
- * @param positions the records that the history of the read point must contain
+ * @param positions the records that the history of the read point must contain. One with the epoch id 0 may be of any epoch.
  * @param timeout how long the region may wait to meet the demand
  */
 public record FreshnessDemand(
@@ -25,6 +25,9 @@ public record FreshnessDemand(
     /** Returns whether {@code history} contains each of {@link #positions} at {@code watermark}. */
     public boolean acceptsHistory(History history, long watermark) {
         return positions.isEmpty()
-                || positions.stream().allMatch(position -> history.containsPosition(position, watermark));
+                || positions.stream()
+                        .allMatch(position -> position.epochId() == 0
+                                ? !history.hasSkipped(position.seqNo())
+                                : history.containsPosition(position, watermark));
     }
 }

@@ -40,7 +40,8 @@ public final class ReadProtocol {
         List<History.Position> positions = new ArrayList<>();
         for (MinWatermark watermark : watermarks) {
             minWatermark = Math.max(minWatermark, watermark.seqNo());
-            watermark.epochId().ifPresent(epochId -> positions.add(new History.Position(watermark.seqNo(), epochId)));
+            positions.add(
+                    new History.Position(watermark.seqNo(), watermark.epochId().orElse(0)));
         }
         Duration maxLag = lags.isEmpty() ? null : Collections.min(lags);
         Duration timeout = request.getDuration("freshness_timeout", defaultTimeout);

@@ -225,9 +225,12 @@ final class Leader {
                 completedFuture(editor -> createReseedPlanner().planCatalog(editor));
             case DeferReseedRequest _ ->
                 completedFuture(editor -> createReseedPlanner().planDeferredCatalog(editor));
-            case RecordLoadedExportRequest request -> changeWriteHold(editor -> evidence.recordLoad(editor, request));
+            case RecordLoadedExportRequest request ->
+                changeWriteHold(editor -> LoadedPositions.includePositions(
+                        proposer.getCatalog(), evidence.recordLoad(editor, request), request.getCoverage()));
             case CompleteWriteHoldRequest(var coverage) ->
-                changeWriteHold(editor -> evidence.completeHold(editor, coverage));
+                changeWriteHold(editor -> LoadedPositions.includePositions(
+                        proposer.getCatalog(), evidence.completeHold(editor, coverage), coverage));
             case RecoverCatalogRequest(var transition) ->
                 completedFuture(editor -> new CatalogRecovery(editor, transition).mergeCatalogs());
             case ReleaseWriteHoldRequest _ -> changeWriteHold(WriteHoldEditor::releaseHold);

@@ -77,6 +77,7 @@ public final class LostHistoryGuard {
                 && status.link().parentRegion() != null
                 && status.link().receivedSeqNo()
                         >= proposer.getCatalog().history().epochs().getLast().firstSeqNo()
+                && !proposer.getCatalog().history().hasSkipped(status.link().receivedSeqNo())
                 && status.link().receivedSeqNo() <= proposer.getAppendedSeqNo();
     }
 }

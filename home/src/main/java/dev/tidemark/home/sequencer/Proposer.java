@@ -2,6 +2,8 @@ package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
@@ -129,6 +131,9 @@ public final class Proposer {
             nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
             catalog = catalog.withKnownLossSeqNo(nextSeqNo);
             history = history.withResumeSeqNo(nextSeqNo);
+        } else if (term.epochCause() == EpochCause.POSSIBLE_ROLLBACK && catalog.supports(ClusterVersion.V0_5)) {
+            // No record takes the position of a lost write, which a read could name as its min_watermark.
+            nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
         }
         epochCommitted = proposeCatalog(
                 catalog.withSeqNo(nextSeqNo)
@@ -236,17 +241,28 @@ public final class Proposer {
             sealProposal(false);
         }
         nextSeqNo = Math.max(nextSeqNo, next.seqNo());
-        catalog = next;
+        catalog = recordSkippedRange(next);
         lastWriteSeqNosByIndexId
                 .keySet()
                 .removeIf(indexId -> next.findIndex(indexId).isEmpty());
-        addRecord(new CatalogRecord(next));
+        addRecord(new CatalogRecord(catalog));
         if (requestId != null) {
             addReceiptResult(requestId, 0, new WriteResult(WriteResult.Outcome.UPDATED, 0, next.seqNo(), null));
         }
         CompletableFuture<@Nullable Void> committed = open.committed;
         sealProposal(true);
         return committed;
+    }
+
+    /** Counts the records of a restore itself as skipped, and position 1, which is no write in any history, as used. */
+    private Catalog recordSkippedRange(Catalog next) {
+        long firstSeqNo = catalog.history().endsWithRestore(open.firstSeqNo - 1)
+                ? catalog.history().findRestoreSeqNo(open.firstSeqNo - 1)
+                : Math.max(2, open.firstSeqNo);
+        return firstSeqNo < next.seqNo() && next.supports(ClusterVersion.V0_5)
+                ? next.withHistory(
+                        next.history().appendSkippedRange(new History.SkippedRange(firstSeqNo, next.seqNo() - 1)))
+                : next;
     }
 
     /**

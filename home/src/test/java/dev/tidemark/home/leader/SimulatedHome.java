@@ -94,6 +94,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
 
     long unusedSeqNo;
     boolean mayHaveLostHistory = true;
+    EpochCause epochCause = EpochCause.ELECTION;
     int sourceReadCount;
 
     /** While true, every lookup fails. */
@@ -206,7 +207,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         this,
                         currentTerm,
                         epochId,
-                        EpochCause.ELECTION,
+                        epochCause,
                         context.settings(),
                         context.loop(),
                         task -> runLater(workerDelay, 1, task),
