@@ -21,6 +21,9 @@
  *   FIRST_STEP_WAITS      only the first old node waits for the regions
  *   SINGLE_REGION         topology 1 lacks the region, and so does cluster.yaml, or it is not consulted
  *   POLL_TIMEOUT          a recovery stops waiting for the relays if it knows no other log node
+ *   STALE_REGION          a recovery takes the answer of a region that was removed or rolled back, without that of the current one
+ *
+ * FROZEN adds a rule that is not built: a flag in the catalog forbids every later move, and a disk with that flag asks no relay.
  */
 #ifndef OLD_COUNT
 #define OLD_COUNT 3
@@ -31,7 +34,7 @@
 
 byte topology = 1, old_member_count = OLD_COUNT, new_member_count;
 byte stored[3] = 1;
-bool relay_emptied;
+bool relay_emptied, frozen, copied_frozen;
 
 /* The old nodes' disks, and their recovery. */
 byte known_topology, copied_new_member_count;
@@ -49,7 +52,7 @@ bool rebooted, answered[3], answered_with_disk[3];
 
 #define ANSWERED(relay) answered[relay]
 #define ANSWERED_WITH_DISK(relay) answered_with_disk[relay]
-#if defined(NO_RELAY_POLL)
+#if defined(NO_RELAY_POLL) || defined(STALE_REGION)
 #define HAS_ANSWERED true
 #elif defined(ONE_RELAY)
 #define HAS_ANSWERED (COUNT(ANSWERED_WITH_DISK) >= 1)
@@ -62,7 +65,7 @@ bool rebooted, answered[3], answered_with_disk[3];
 #if defined(SINGLE_REGION) || defined(POLL_TIMEOUT)
 #define SKIPS_POLL (known_topology == 1)
 #else
-#define SKIPS_POLL false
+#define SKIPS_POLL copied_frozen
 #endif
 
 #ifdef NO_TOPOLOGY_MAJORITY
@@ -85,7 +88,10 @@ active [3] proctype Relay() {
 
 active proctype Leader() {
   do
-  :: d_step { topology == 1 -> topology = 2 }
+  :: d_step { topology == 1 && !frozen -> topology = 2 }
+#ifdef FROZEN
+  :: d_step { topology == 1 -> frozen = true }
+#endif
   :: d_step { new_member_count < LISTED_NEW(topology) -> new_member_count++ }
   :: d_step {
        new_member_count == 3 && old_member_count > 0 && old_member_count == LISTED_OLD(topology) && MAY_RETIRE -> topology++
@@ -95,7 +101,7 @@ active proctype Leader() {
 }
 
 active proctype OldHome() {
-  d_step { known_topology = topology; copied_new_member_count = new_member_count }
+  d_step { known_topology = topology; copied_new_member_count = new_member_count; copied_frozen = frozen }
   do
   :: d_step { known_topology < topology -> known_topology++ }
   :: old_member_count < new_member_count -> rebooted = true; break

@@ -28,5 +28,19 @@ Such a node now asks each region that has log nodes in its `cluster.yaml` and th
 The cost: a single region that reboots with such a `cluster.yaml` waits for the new region, even before `cluster add-region`.
 Tests: `SINGLE_REGION` in the model; `TopologyGossipTest.pollsAConfiguredRegionThatIsNewerThanTheDisk` and `pollsNoConfiguredRegionThatWasRemoved`; `homelog_single_region_disks_elect_second_home` on real processes.
 
-**Still open.** Nodes that have nobody current to ask: neither their disks nor their `cluster.yaml` name another region, the disks are from 0.4.0 and name none, or the region that answers was removed or rolled back too.
-The first cannot be told from a power loss of a single region; compare [948](948-reboot-during-cut-stops-writes.md). The fence stops them on contact, unless their topology has the leader's node, as after a move there and back.
+**Three further cases.**
+
+| case | fix | test |
+| --- | --- | --- |
+| Disks of 0.4.0 have no `node.regions`, so every configured region counted as known. | Such a disk knows only the regions of its stored topology. | `TopologyGossipTest.pollsAConfiguredRegionThatADiskOfThePreviousReleaseLacks` |
+| The first region to answer was removed or rolled back, although a current one was reachable. | The poll awaits every stored and unknown configured region for 5 s, and only then accepts one. | `pollsEveryRegionUntilTheTimeout` |
+| After a move there and back, the old disks list the leader as a spare, so they ignored its fence. | The fence carries the leader's history, and the group whose history has left it by a rollback yields. | `SpareFenceTest` |
+
+In the third case both groups send fences, so the order must be antisymmetric and must not change. Terms change; the first differing epoch does not (`LostHistories.isRollbackOf`). None of the three has run on real processes.
+The cost: a reboot with a lost region takes 5 s longer. A single region that has removed a region with log nodes under 0.4.0 waits at each reboot until that region is deleted from `cluster.yaml`.
+
+**Still open.** Nodes that reach nobody current: neither their disks nor their `cluster.yaml` name another region, or the only region that answers was removed or rolled back too.
+
+In execution 1, a single region loses power and reboots. In execution 2 it grows, home moves, and the old machines boot from their snapshots of execution 1, which include `cluster.yaml`, while no other node reaches them. They have the same files and
+messages. Execution 1 must resume unattended, so execution 2 takes writes. For the second case, let both executions have a region R that is current in 1 and stale in 2, and another that is cut off: waiting for it lets one lost region stop writes.
+The fence stops the second home on contact, and keeps its writes for an export. `TopologyGossipTest.pollsNobodyIfTheDiskAndTheConfigurationPredateTheSecondRegion` and `STALE_REGION` in the model are the expected failures.

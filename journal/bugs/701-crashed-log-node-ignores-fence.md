@@ -20,4 +20,15 @@ The first leader of a restore now continues above every restore that its node ha
 **Still open.** In that script, no node of the second restore has heard of the first. The two groups then have the same states as if the clocks were right and the order reversed, so no rule can tell which is newer without a number from the operator.
 One home remains, and the fenced one keeps its writes for an export.
 
+In full: let restore X run at true time 0 with a right clock, and Y at time 5 with a clock 10 behind. Or let Y run at time -5 with a right clock, and X at 0. No message passes between them before both lead. Every node has the same files, clock readings and
+messages in both, and the newer home differs.
+
+| further attempt | why not |
+| --- | --- |
+| Prefer the group that has saved a write | Either can save one at any moment, so two gossip messages can disagree, and both groups are fenced. The abandoned one can have writers too. |
+| Record each restore in the backup's directory | Each region restores from its own copy, which may be read-only. |
+| Refuse a clock that is behind the backup's | It detects only an error above the backup's age, and does not order the two. |
+| Fence neither, and ask the operator | Two homes would then take writes after their contact. |
+| A restore number as an option | The operator who knows of both restores can already stop the abandoned group. |
+
 **Limits.** Old log nodes that are emptied and bootstrapped again are fenced too, although their group is the newer one.

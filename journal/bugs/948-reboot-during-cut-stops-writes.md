@@ -22,6 +22,9 @@ The first two would trade a stall inside the fault model for a loss outside it, 
 **Test.** `homelog_reboot_during_cut_stops_writes` is expected to fail. Five scripts whose set-up this wait had stopped now have a third region.
 
 **Second reading,** by an independent model; nothing was run. The argument holds if a move of home is always possible, and all local state can roll back.
-One fix remains to try: an irreversible flag in the catalog that freezes the set of log nodes. A disk with that flag has no later move, so it may skip `RelayTopologyPoll`. Home could then move only by a restore. No model has checked this.
+One fix remains to try: an irreversible flag in the catalog that freezes the set of log nodes. A disk with that flag has no later move, so it may skip `RelayTopologyPoll`. Home could then move only by a restore. 
+That proposal is safe: `models/second_home.pml` holds with `FROZEN`. It was not built, because it cannot be the default. A frozen cluster loses `cluster move-home`, the change to three log regions and every replacement of a log node under a new name,
+including the unattended ones. A flag that can be cleared again is `POLL_TIMEOUT`: a disk from before the clearing has it. As an option it would give little beyond `--force-recovery`, which asserts the same for one start.
 
-**A further case,** by the same reading. With two regions and no cut, two stopped relays in the other region also block a rebooted home. `readpoint_home_reboot_blocks_region` failed its set-up that way in 0.4.0, and now has a third region, so no script covers the case.
+**A further case,** by the same reading. With two regions and no cut, two stopped relays in the other region also block a rebooted home. `readpoint_home_reboot_blocks_region` failed its set-up that way in 0.4.0, and now has a third region; with `--two-regions` it uses `--force-recovery`.
+The answer of one relay cannot suffice, since a move waits for only two (`ONE_RELAY`). A move that waited for all three would be blocked by one dead relay, and would say nothing of a relay that it had replaced.

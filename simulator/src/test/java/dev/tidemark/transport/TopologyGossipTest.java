@@ -16,12 +16,15 @@ import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TopologyGossipTest {
     private static final Topology CONFIGURED = createTopology("a", "b");
@@ -211,6 +214,52 @@ class TopologyGossipTest {
         }
 
         assertThat(poll.pollTopology()).contains(moved);
+    }
+
+    @Test
+    void pollsAConfiguredRegionThatADiskOfThePreviousReleaseLacks() {
+        var _ = restartInSingleRegion(SINGLE_REGION);
+        network.getProcess("a").kill();
+        disk.deleteFile("node.regions");
+
+        assertThat(new RelayTopologyPoll(createContext("a", TWO_REGIONS, disk)).pollTopology())
+                .isEmpty();
+    }
+
+    /** The region of b was removed or rolled back, and answers first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pollsEveryRegionUntilTheTimeout(boolean isCurrentRegionReachable) {
+        Topology original = new Topology("east", List.of(OLD_LOG_NODE, RELAY, createNodeSpec("c", "west", Role.RELAY)));
+        Topology moved = original.withLogMembership(new LogMembership(List.of("a"), null));
+        network.setPartition((from, to) -> !from.equals("a") && !to.equals("a"));
+        startNode("b", original, new SimulatedDisk()).observeCatalog(createCatalog(9, 1, original));
+        RoleContext context = createContext("a", original, disk);
+        context.membership().observeCatalog(createCatalog(9, 1, original));
+        RelayTopologyPoll poll = new RelayTopologyPoll(context);
+        List<Topology> results = new ArrayList<>();
+        context.loop()
+                .schedulePeriodically(
+                        Duration.ofMillis(100), () -> poll.pollTopology().ifPresent(results::add));
+        simulation.runFor(Duration.ofSeconds(1));
+        if (isCurrentRegionReachable) {
+            startNode("c", original, new SimulatedDisk()).observeCatalog(createCatalog(20, 1, moved));
+        }
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(results).containsOnly(isCurrentRegionReachable ? moved : original);
+    }
+
+    /** An expected failure: home has moved since, but this start equals the reboot of a single region. Once it passes, expect no topology. */
+    @Test
+    void pollsNobodyIfTheDiskAndTheConfigurationPredateTheSecondRegion() {
+        var _ = restartInSingleRegion(SINGLE_REGION);
+        network.getProcess("a").kill();
+        Topology moved = TWO_REGIONS.withLogMembership(new LogMembership(List.of("a"), null));
+        startNode("b", TWO_REGIONS, new SimulatedDisk()).observeCatalog(createCatalog(20, 1, moved));
+
+        assertThat(new RelayTopologyPoll(createContext("a", SINGLE_REGION, disk)).pollTopology())
+                .contains(SINGLE_REGION);
     }
 
     @Test

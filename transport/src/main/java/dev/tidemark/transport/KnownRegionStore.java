@@ -1,11 +1,13 @@
 package dev.tidemark.transport;
 
 import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.StateFile;
 import dev.tidemark.core.runtime.UnreadableFileException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,9 +30,13 @@ final class KnownRegionStore {
         file = new StateFile<>(disk, "node.regions", FORMAT_VERSION, KnownRegions.class);
     }
 
-    void loadRegions() {
+    /** Release 0.4.0 has stored no regions, so its disk knows only those of {@code storedTopology}, if it has one. */
+    void loadRegions(Optional<Topology> storedTopology) {
         try {
-            file.readValue().map(KnownRegions::regions).ifPresent(membership::setKnownRegions);
+            file.readValue()
+                    .map(KnownRegions::regions)
+                    .or(() -> storedTopology.map(Topology::listRegions))
+                    .ifPresent(membership::setKnownRegions);
         } catch (StateFile.CorruptFileException | UnreadableFileException e) {
             LOG.error("{}; all regions of the configuration file count as known", e.getMessage());
         }

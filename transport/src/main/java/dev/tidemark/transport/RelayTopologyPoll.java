@@ -4,46 +4,54 @@ import dev.tidemark.core.catalog.Membership.Snapshot;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.transport.TopologyGossip.TopologyResponse;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the voting relays of the other regions for their topology, on behalf of a node whose whole region may have old disks.
  * {@code models/second_home.pml} checks the quorum. Confined to the context's loop.
  */
 public final class RelayTopologyPoll {
+    /** The first region to answer may have been removed or rolled back since. Waiting longer would let one lost region stop writes. */
+    private static final Duration ALL_REGIONS_TIMEOUT = Duration.ofSeconds(5);
+
     private final RoleContext context;
     private final Set<String> pendingRelays = new HashSet<>();
     private final Map<String, TopologyResponse> responsesByRelay = new HashMap<>();
+    private @Nullable Long startNanos;
 
     public RelayTopologyPoll(RoleContext context) {
         this.context = context;
     }
 
     /**
-     * Sends the outstanding requests. Returns the newest topology of this node's history, which may lack this node, once another
-     * region has answered or if there is none. A disk that names no other region may be older than those of the configuration file,
-     * which must then all answer.
+     * Sends the outstanding requests. Returns the newest topology of this node's history, which may lack this node, once every other
+     * region has answered. After {@link #ALL_REGIONS_TIMEOUT}, one suffices. A disk that names no other region may be older than those of
+     * the configuration file, which must then all answer.
      */
     public Optional<Topology> pollTopology() {
+        long nowNanos = context.loop().getNanoTime();
+        startNanos = Objects.requireNonNullElse(startNanos, nowNanos);
         Topology topology = context.getTopology();
-        List<List<String>> votingSets = topology.listRegions().stream()
+        List<List<String>> knownSets = topology.listRegions().stream()
                 .filter(region -> !region.equals(context.node().region()))
                 .map(topology::listVotingRelays)
                 .toList();
-        boolean answered;
-        if (votingSets.isEmpty()) {
-            votingSets = context.membership().listUnknownVotingSets();
-            answered = votingSets.stream().allMatch(this::hasQuorum);
-        } else {
-            answered = votingSets.stream().anyMatch(this::hasQuorum);
-        }
+        List<List<String>> votingSets = Stream.concat(
+                        knownSets.stream(), context.membership().listUnknownVotingSets().stream())
+                .toList();
+        boolean answered = votingSets.stream().allMatch(this::hasQuorum)
+                || (nowNanos - startNanos >= ALL_REGIONS_TIMEOUT.toNanos()
+                        && knownSets.stream().anyMatch(this::hasQuorum));
         votingSets.stream()
                 .flatMap(List::stream)
                 .flatMap(relay -> context.membership().findDialableNode(relay).stream())

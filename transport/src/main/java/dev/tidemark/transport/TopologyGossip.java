@@ -77,12 +77,14 @@ public final class TopologyGossip {
     public static Membership loadMembership(Disk disk, Topology configuredTopology, String node) {
         Membership membership = new Membership(configuredTopology, node);
         new RequiredVersionStore(disk, membership.getVersions()).loadVersion();
-        new KnownRegionStore(disk, membership).loadRegions();
+        Optional<Snapshot> stored = Optional.empty();
         try {
-            createFile(disk).readValue().ifPresent(membership::offerSnapshot);
+            stored = createFile(disk).readValue();
         } catch (StateFile.CorruptFileException | UnreadableFileException e) {
             LOG.error("{}; starting from the nodes in the configuration file", e.getMessage());
         }
+        new KnownRegionStore(disk, membership).loadRegions(stored.map(Snapshot::topology));
+        stored.ifPresent(membership::offerSnapshot);
         findForbiddenChange(configuredTopology.getNode(node), membership.getTopology())
                 .ifPresent(problem -> {
                     throw new IllegalArgumentException(problem);

@@ -168,6 +168,11 @@ public final class Membership {
                 .filter(restored -> !restored.listLogNodes().contains(localNode));
     }
 
+    /** Returns the history of the local log role's last catalog. */
+    public synchronized History getHomeHistory() {
+        return homeSnapshot.history();
+    }
+
     /** Returns {@link History#resumeSeqNo} of the local log role, or the maximum while that is empty or awaits its first leader. */
     public long getResumeSeqNo() {
         return resumeSeqNo;

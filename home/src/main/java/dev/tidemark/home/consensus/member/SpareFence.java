@@ -1,7 +1,9 @@
 package dev.tidemark.home.consensus.member;
 
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LostHistories;
+import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.Role;
-import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.consensus.MemberIdentity;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
@@ -28,15 +30,28 @@ import org.slf4j.LoggerFactory;
  * takes any route. {@code models/restore_fence.pml} checks which of two groups is fenced.
  *
  * @param resumeSeqNo that of the leader's catalog, which orders two restored groups
+ * @param history that of the leader's catalog; null from release 0.4.0
  */
-public record SpareFence(MemberIdentity leader, long term, long resumeSeqNo) implements Message {
+public record SpareFence(
+        MemberIdentity leader,
+        long term,
+        long resumeSeqNo,
+        @Nullable History history) implements Message {
     private static final Logger LOG = LoggerFactory.getLogger(SpareFence.class);
+
+    public SpareFence(MemberIdentity leader, long term, long resumeSeqNo) {
+        this(leader, term, resumeSeqNo, null);
+    }
 
     /** Sends a fence to each spare if {@code round} shows a working leader. */
     static void sendFences(RoleContext context, StatusRound round) {
         long resumeSeqNo = context.membership().getResumeSeqNo();
         round.findWorkingLeader().ifPresent(status -> {
-            SpareFence fence = new SpareFence(status.identity(), status.term(), resumeSeqNo);
+            SpareFence fence = new SpareFence(
+                    status.identity(),
+                    status.term(),
+                    resumeSeqNo,
+                    context.membership().getHomeHistory());
             for (String spare : context.getTopology().logMembership().spareNodes()) {
                 context.endpoint().send(new Address(spare, Role.LOG), Lane.CONTROL, fence);
             }
@@ -95,14 +110,18 @@ public record SpareFence(MemberIdentity leader, long term, long resumeSeqNo) imp
                                     || resumeSeqNo > context.membership().getResumeSeqNo()));
         }
         return Optional.of("its disk is from before it became a spare of the group that [" + leaderNode + "] leads")
-                .filter(_ -> member != null && hasSecondLeader(member, context.getTopology()));
+                .filter(_ -> member != null && hasSecondLeader(member, context.membership()));
     }
 
-    /** A start from old disks skips terms. That distinguishes it from a delayed fence of a leader that was since removed. */
-    private boolean hasSecondLeader(RatisMember member, Topology topology) {
+    /**
+     * A start from old disks skips terms, and begins another history. That distinguishes it from a delayed fence of a leader that was since
+     * removed. If the old disks list that leader as a spare, each group sends fences to the other, and only the histories can order them.
+     */
+    private boolean hasSecondLeader(RatisMember member, Membership membership) {
         long memberTerm = member.getTerm();
         return member.findLeader().isPresent()
-                && topology.findNode(leader.id().node()).isEmpty()
-                && TermSkip.isSkip(Math.min(term, memberTerm), Math.max(term, memberTerm));
+                && (membership.getTopology().findNode(leader.id().node()).isEmpty()
+                        ? TermSkip.isSkip(Math.min(term, memberTerm), Math.max(term, memberTerm))
+                        : history != null && LostHistories.isRollbackOf(membership.getHomeHistory(), history));
     }
 }
