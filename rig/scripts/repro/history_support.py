@@ -26,10 +26,6 @@ from operator_support import bootstrap_home
 SHAPED_HOST = "127.0.0.2"
 JAVA_OPTIONS = "-Xms64m -Xmx512m -XX:-AlwaysPreTouch -XX:ActiveProcessorCount=3"
 
-# Rebooted log nodes elect no leader before another region has reported its topology. These nodes do that. A script kills them before
-# its snapshot, and starts them once no holder of a later write is reachable, so they know nothing of the lost history.
-THIRD_REGION_NODES = ["eu-1", "eu-2", "eu-3"]
-
 
 class Sample(NamedTuple):
     start: float

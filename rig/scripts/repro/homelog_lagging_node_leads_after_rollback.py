@@ -4,18 +4,17 @@ That node is paused while the other two save more writes. They then reboot on di
 longest log. Expected: a cut-off region answers 412 to the `min_watermark` of the next write. With --forced, one of the two
 stays dead, and the other starts with --force-recovery. With --relays, the region has one lagging, one emptied and one dead
 relay instead of a cut, and a deleted document must not reappear. With --control, the lagging node restarts too.
+With --two-regions, see rollback_support.py.
 """
 
-import os
 import shutil
 import signal
-import subprocess
 import sys
 import time
 from contextlib import ExitStack
 
-from harness import CLI, IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import THIRD_REGION_NODES, get_ack_marker_directory, send_signal
+from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
+from history_support import get_ack_marker_directory, send_signal
 from homelog_support import get_data_directory, require_condition, start_and_await_recovery
 from operator_support import (
     LOG_NODES,
@@ -28,26 +27,27 @@ from operator_support import (
     wait_for_leader,
     write_bulk,
 )
+from rollback_support import REGION_COUNT, THIRD_REGION_NODES, start_forced_node, start_rebooted_nodes
 
 LAGGING_NODE, *ROLLED_BACK_NODES = LOG_NODES
 IS_FORCED, LOSES_RELAYS = "--forced" in sys.argv, "--relays" in sys.argv
 
 
-def start_forced_node(cluster: Cluster, stack: ExitStack, node: str) -> None:
-    log_file = stack.enter_context(open(cluster.directory / f"logs/{node}.log", "a"))
-    process = subprocess.Popen(
-        [CLI, "node", "--config", cluster.directory / "cluster.yaml", "--name", node]
-        + ["--data-dir", get_data_directory(cluster, node), "--force-recovery"],
-        env={**os.environ, "TIDEMARK_JAVA_OPTS": "-Xms64m -Xmx512m -XX:TieredStopAtLevel=1"},
-        stdout=log_file,
-        stderr=log_file,
-    )
-    stack.callback(process.wait)
-    stack.callback(process.kill)
+def elect_other_leader(cluster: Cluster) -> None:
+    """The pause of a leader causes an election, whose read point would reach the paused relay's socket buffer and begin a write hold."""
+    if wait_for_leader(cluster.get_url()) != LAGGING_NODE:
+        return
+    send_signal(cluster, LAGGING_NODE, signal.SIGSTOP)
+    try:
+        is_elected = wait_until(lambda: cluster.get_leader(1) in ROLLED_BACK_NODES, 60)
+    finally:
+        send_signal(cluster, LAGGING_NODE, signal.SIGCONT)
+    require_condition(is_elected, f"no other node leads 60 s after the pause of {LAGGING_NODE}")
+    wait_for_green(cluster.get_url())
 
 
 def reproduce() -> list[str]:
-    with Cluster("--regions", 3, "--replicas", 2) as cluster, ExitStack() as stack:
+    with Cluster("--regions", REGION_COUNT, "--replicas", 2) as cluster, ExitStack() as stack:
         url, region_url = cluster.get_url(), cluster.get_url("us-west", 1)
         create_index(url, "listings")
         write_bulk(url, "listings", {"sold": {"price": 1}})
@@ -59,8 +59,10 @@ def reproduce() -> list[str]:
             shutil.copytree(get_data_directory(cluster, node), cluster.directory / "snapshot" / node)
             start_and_await_recovery(cluster, node)
         wait_for_green(url)
+        elect_other_leader(cluster)
         write_bulk(url, "listings", {"shared": {"price": 1}})
         refresh_region(region_url)
+        require_condition(wait_for_leader(url) != LAGGING_NODE, f"{LAGGING_NODE} leads again before its pause")
         send_signal(cluster, LAGGING_NODE, signal.SIGSTOP)
         try:
             # Until its connections are replaced, the node would receive later entries from its socket buffers.
@@ -87,7 +89,7 @@ def reproduce() -> list[str]:
         if IS_FORCED:
             start_forced_node(cluster, stack, ROLLED_BACK_NODES[0])
         else:
-            start_nodes(cluster, ROLLED_BACK_NODES)
+            start_rebooted_nodes(cluster, stack, ROLLED_BACK_NODES)
         leader = wait_for_leader(url, 90)
         require_condition(leader == LAGGING_NODE, f"the leader is {leader}, expected {LAGGING_NODE}")
         if LOSES_RELAYS:

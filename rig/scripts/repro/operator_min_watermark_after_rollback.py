@@ -2,14 +2,16 @@
 
 The machines also reboot, so no log node can know of the rollback. With --control the disks stay current, and the region
 must follow home afterwards without a backfill. With --added-region, the old disks predate that region.
+With --two-regions, see rollback_support.py.
 """
 
 import shutil
 import sys
 import time
+from contextlib import ExitStack
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import THIRD_REGION_NODES, get_ack_marker_directory
+from history_support import get_ack_marker_directory
 from operator_support import (
     LOG_NODES,
     create_index,
@@ -24,12 +26,13 @@ from operator_support import (
     wait_for_mismatch,
     write_bulk,
 )
+from rollback_support import REGION_COUNT, THIRD_REGION_NODES, start_rebooted_nodes
 
 
 def reproduce() -> list[str]:
     adds_region = "--added-region" in sys.argv
     third_region_nodes = [] if adds_region else THIRD_REGION_NODES
-    with Cluster("--regions", 1 if adds_region else 3) as cluster:
+    with Cluster("--regions", 1 if adds_region else REGION_COUNT) as cluster, ExitStack() as stack:
         url = cluster.get_url()
         data_directory, snapshot_directory = cluster.directory / "data", cluster.directory / "snapshot"
         create_index(url, "listings")
@@ -52,7 +55,8 @@ def reproduce() -> list[str]:
             if not IS_CONTROL:
                 shutil.rmtree(data_directory / node)
                 shutil.move(snapshot_directory / node, data_directory / node)
-        start_nodes(cluster, LOG_NODES + third_region_nodes)
+        start_nodes(cluster, third_region_nodes)
+        start_rebooted_nodes(cluster, stack, LOG_NODES)
         wait_for_leader(url)
         if adds_region:
             wait_for_green(url)

@@ -3,11 +3,14 @@
 us-west-3 is dead. us-west-2 reboots, and so do the log nodes. No disk is old and no write is lost. Expected: us-west answers once
 us-west-3 starts empty, and not before (docs/guarantees.md). With --control, the log nodes restart without a reboot, and us-west-3 stays dead.
 With --expired, us-west-2 does not reboot, but is stopped for 35 s.
+With --two-regions, see rollback_support.py.
 """
 
 import shutil
 import sys
 import time
+from contextlib import ExitStack
+from typing import Callable
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from history_support import get_ack_marker_directory
@@ -21,23 +24,23 @@ from operator_support import (
     wait_for_leader,
     write_bulk,
 )
+from rollback_support import REGION_COUNT, start_rebooted_nodes
 
 READ_TIMEOUT = 75
 
 
-def restart_home(cluster: Cluster) -> int:
+def restart_home(cluster: Cluster, start_log_nodes: Callable[[], None]) -> int:
     """Returns the _seq_no of a write after the restart."""
     kill_nodes(cluster, LOG_NODES)
     for node in [] if IS_CONTROL else LOG_NODES:
         shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
-    start_nodes(cluster, LOG_NODES)
+    start_log_nodes()
     wait_for_leader(cluster.get_url())
     return write_bulk(cluster.get_url(), "listings", {"1": {"price": 1}})[0]["_seq_no"]
 
 
 def reproduce() -> list[str]:
-    # The third region reports its topology to the rebooted log nodes, which one relay of us-west cannot.
-    with Cluster("--regions", 3, "--replicas", 2) as cluster:
+    with Cluster("--regions", REGION_COUNT, "--replicas", 2) as cluster, ExitStack() as stack:
         url, region_url = cluster.get_url(), cluster.get_url("us-west")
 
         def get_status(seq_no: int) -> int:
@@ -48,14 +51,14 @@ def reproduce() -> list[str]:
         wait_until(lambda: get_status(seq_no) == 200, 30)
         wait_for_green(region_url)
         kill_nodes(cluster, ["us-west-3"])
-        seq_no = restart_home(cluster)
+        seq_no = restart_home(cluster, lambda: start_nodes(cluster, LOG_NODES))
         if not wait_until(lambda: get_status(seq_no) == 200, READ_TIMEOUT):
             return [f"with two running relays, a read has status {get_status(seq_no)}, expected 200"]
         log_step("two running relays follow the restarted home")
 
         kill_nodes(cluster, ["us-west-2"])
         stop_time = time.monotonic()
-        seq_no = restart_home(cluster)
+        seq_no = restart_home(cluster, lambda: start_rebooted_nodes(cluster, stack, LOG_NODES))
         if "--expired" in sys.argv:
             time.sleep(max(0, stop_time + 35 - time.monotonic()))
         else:

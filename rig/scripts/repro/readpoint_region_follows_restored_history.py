@@ -3,13 +3,15 @@
 us-west-2 stops before the backup, us-west-3 loses its disk, and us-west-1 is down when home is restored. Expected: a deleted
 document does not reappear without a re-seed, and the region answers once us-west-1 returns. With --control, us-west-3 keeps its disk.
 With --rollback, all log nodes reboot on old disks instead of being restored.
+With --two-regions, see rollback_support.py.
 """
 
 import shutil
 import sys
+from contextlib import ExitStack
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
-from history_support import THIRD_REGION_NODES, get_ack_marker_directory
+from history_support import get_ack_marker_directory
 from operator_support import (
     LOG_NODES,
     create_backup,
@@ -22,21 +24,21 @@ from operator_support import (
     wait_for_leader,
     write_bulk,
 )
+from rollback_support import REGION_COUNT, THIRD_REGION_NODES, start_rebooted_nodes
 
 
-def copy_home_disks(cluster: Cluster, source: str, target: str, other_nodes: list[str]) -> None:
-    """Reboots the log nodes, and meanwhile copies their data between two subdirectories of the cluster. Starts other_nodes with them."""
+def copy_home_disks(cluster: Cluster, source: str, target: str) -> None:
+    """Stops the log nodes as a reboot does, and copies their data between two subdirectories of the cluster."""
     kill_nodes(cluster, LOG_NODES)
     for node in LOG_NODES:
         shutil.rmtree(get_ack_marker_directory(cluster.directory, node))
         shutil.rmtree(cluster.directory / target / node, ignore_errors=True)
         shutil.copytree(cluster.directory / source / node, cluster.directory / target / node)
-    start_nodes(cluster, LOG_NODES + other_nodes)
-    wait_for_leader(cluster.get_url())
 
 
 def reproduce() -> list[str]:
-    with Cluster("--regions", 3 if "--rollback" in sys.argv else 2, "--replicas", 2) as cluster:
+    region_count = REGION_COUNT if "--rollback" in sys.argv else 2
+    with Cluster("--regions", region_count, "--replicas", 2) as cluster, ExitStack() as stack:
         url, region_url = cluster.get_url(), cluster.get_url("us-west", 1)
         create_index(url, "listings")
         write_bulk(url, "listings", {"sold": {"price": 1}})
@@ -45,7 +47,9 @@ def reproduce() -> list[str]:
         kill_nodes(cluster, ["us-west-2"])
         if "--rollback" in sys.argv:
             kill_nodes(cluster, THIRD_REGION_NODES)
-            copy_home_disks(cluster, "data", "snapshot", [])
+            copy_home_disks(cluster, "data", "snapshot")
+            start_nodes(cluster, LOG_NODES)
+            wait_for_leader(url)
         else:
             backup_directory = create_backup(cluster)
         write_bulk(url, "listings", {"sold": None})
@@ -56,7 +60,10 @@ def reproduce() -> list[str]:
 
         kill_nodes(cluster, ["us-west-1", "us-west-3"])
         if "--rollback" in sys.argv:
-            copy_home_disks(cluster, "snapshot", "data", THIRD_REGION_NODES)
+            copy_home_disks(cluster, "snapshot", "data")
+            start_nodes(cluster, THIRD_REGION_NODES)
+            start_rebooted_nodes(cluster, stack, LOG_NODES)
+            wait_for_leader(url)
         else:
             restore_home(cluster, backup_directory)
         start_nodes(cluster, ["us-west-3"], *([] if IS_CONTROL else ["--wipe"]))
