@@ -50,3 +50,6 @@ Requests that were admitted before the report are still saved.
 
 Home has the same disks and messages after a rollback during a cut as after a power loss during a cut, and the brief requires writes in the second case. So it accepts them in the first. Such a write is resolved against a document
 that lacks the lost update. It no longer wins silently: `load` names the document, exits with 1, and keeps the hold. But it does not merge the two, because no backup has the document as it was at the rollback.
+
+An older backup cannot be the base of [the merge](905-two-homes-lose-saved-update.md): a field that changed after it, and that one side then changed back, would look unchanged on that side. The old disks themselves are an exact base, if the operator has
+kept a copy. `LogNodeContents` can read one, so `load --backup` could accept it after `resume-writes --skip-exports`. That is not built. `operator_rollback_without_hold_loses_update` without options is the expected failure.

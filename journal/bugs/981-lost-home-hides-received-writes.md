@@ -6,6 +6,13 @@
 
 **Cause,** by reading. Read points are only ticks.
 
-**Open.** No fix has been tried yet.
+**Open.** Two designs were examined by reading, and neither was built.
+
+| design | what it needs or costs |
+| --- | --- |
+| After a second without records, each relay and replica treats the end of its log as a tick | Such a point is no record of the log. A replica that replays after a power loss passes it without opening a reader, and a restarted relay has not synced it, so I5 needs a stored list of these points. Commits, retained readers and the simulation's checkers also assume a tick of the committed history. |
+| Home ends every batch with a tick | Replicas already skip ticks when they are behind, but would otherwise open a reader for each batch instead of each 100 ms. |
+
+The writes that are still on the link when home fails stay invisible in either design.
 
 **Test.** `readpoint_lost_home_hides_received_writes`, which is expected to fail.
