@@ -2,7 +2,7 @@
 
 **Found by** reading, during the fix of [922](922-script-error-reveals-hidden-number.md).
 
-**How it shows.** A `write` key pads a document with an update, and bisects the length at which that gets 400. This yields the total length of the hidden values, but none of their content. The limits on tokens and nested objects do the same.
+**How it shows.** A `write` key pads a document with an update, and bisects the length at which that gets 400. This yields the total length of the hidden values. If the refused update also overwrites a hidden key, it yields whether that key exists, and the length of its value, but none of its content. The limits on tokens and nested objects do the same.
 Two refusals also tell that a hidden key exists: that of half a geo point, and that of a null beside a longer dotted key.
 
 **Cause.** A merged source must be valid as a whole, because every replica indexes it whole.
@@ -10,6 +10,6 @@ Two refusals also tell that a hidden key exists: that of half a geo point, and t
 **Why the size seems to have no fix.** Any bound on the stored size makes some update fail, and the key can reach that bound with padding of a known length. Counting only the visible members does not help, because the key can put its padding at a hidden path.
 Rounding the hidden length does not either, because the padding finds the step. What remains is to refuse every update of a `write` key on such an index, or to have no bound, which lets one key end every node. No second reader has checked this argument yet.
 
-**Open.** The two refusals that depend on presence could be made independent of the document. That was not tried.
+**Open.** The two refusals that depend on presence could be made independent of the document. That was not tried, because the size already tells the same.
 
 **Test.** `ScriptedUpdateTest.hasOneStatusWhateverTheSizeOfAHiddenValue`, which is expected to fail.
