@@ -1,5 +1,6 @@
 package dev.tidemark.core.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  * @param votingSets by region. Without an entry, the region's first three relays hold its read point.
  * @param lostNodes those that have been down for {@code placement.replace_after}. This is no {@link NodeState}: only an operator's drain
  *     abandons what a node has stored.
+ * @param removedNodes the names that have left the cluster since cluster version 0.5, and whose certificates no longer give access
  */
 public record Topology(
         String homeRegion,
@@ -24,7 +26,8 @@ public record Topology(
         Map<String, NodeState> nodeStates,
         Map<String, VotingSet> votingSets,
         LogMembership logMembership,
-        List<String> lostNodes) {
+        List<String> lostNodes,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> removedNodes) {
     public static final int VOTING_RELAY_COUNT = 3;
     public static final int MIN_LOG_NODE_COUNT = 3;
 
@@ -32,6 +35,21 @@ public record Topology(
         // Topologies of release 0.3.0 and earlier lack these components.
         logMembership = Objects.requireNonNullElse(logMembership, LogMembership.DEFAULT);
         lostNodes = Objects.requireNonNullElse(lostNodes, List.of());
+        // A name that is added again has access again.
+        removedNodes = Objects.requireNonNullElse(removedNodes, List.<String>of()).stream()
+                .filter(name -> nodes.stream().noneMatch(node -> node.name().equals(name)))
+                .toList();
+    }
+
+    /** Creates a topology from which no node has been removed. */
+    public Topology(
+            String homeRegion,
+            List<NodeSpec> nodes,
+            Map<String, NodeState> nodeStates,
+            Map<String, VotingSet> votingSets,
+            LogMembership logMembership,
+            List<String> lostNodes) {
+        this(homeRegion, nodes, nodeStates, votingSets, logMembership, lostNodes, List.of());
     }
 
     /** Creates the topology of a new cluster. */
@@ -40,15 +58,15 @@ public record Topology(
     }
 
     public Topology withHomeRegion(String region) {
-        return new Topology(region, nodes, nodeStates, votingSets, logMembership, lostNodes);
+        return new Topology(region, nodes, nodeStates, votingSets, logMembership, lostNodes, removedNodes);
     }
 
     public Topology withNodes(List<NodeSpec> newNodes) {
-        return new Topology(homeRegion, newNodes, nodeStates, votingSets, logMembership, lostNodes);
+        return new Topology(homeRegion, newNodes, nodeStates, votingSets, logMembership, lostNodes, removedNodes);
     }
 
     public Topology withNodeStates(Map<String, NodeState> states) {
-        return new Topology(homeRegion, nodes, states, votingSets, logMembership, lostNodes);
+        return new Topology(homeRegion, nodes, states, votingSets, logMembership, lostNodes, removedNodes);
     }
 
     public Topology withNodeState(String node, NodeState state) {
@@ -59,7 +77,7 @@ public record Topology(
     }
 
     public Topology withVotingSets(Map<String, VotingSet> sets) {
-        return new Topology(homeRegion, nodes, nodeStates, sets, logMembership, lostNodes);
+        return new Topology(homeRegion, nodes, nodeStates, sets, logMembership, lostNodes, removedNodes);
     }
 
     public Topology withVotingSet(String region, VotingSet votingSet) {
@@ -69,11 +87,19 @@ public record Topology(
     }
 
     public Topology withLogMembership(LogMembership membership) {
-        return new Topology(homeRegion, nodes, nodeStates, votingSets, membership, lostNodes);
+        return new Topology(homeRegion, nodes, nodeStates, votingSets, membership, lostNodes, removedNodes);
     }
 
     public Topology withLostNodes(List<String> names) {
-        return new Topology(homeRegion, nodes, nodeStates, votingSets, logMembership, names);
+        return new Topology(homeRegion, nodes, nodeStates, votingSets, logMembership, names, removedNodes);
+    }
+
+    public Topology withRemovedNodes(List<String> names) {
+        return new Topology(homeRegion, nodes, nodeStates, votingSets, logMembership, lostNodes, names);
+    }
+
+    public boolean isRemoved(String node) {
+        return removedNodes.contains(node);
     }
 
     public boolean isLost(String node) {
@@ -194,7 +220,8 @@ public record Topology(
                 states,
                 votingSets,
                 logMembership.removeSpareNodes(other.listLogNodes()::contains),
-                lostNodes);
+                lostNodes,
+                removedNodes);
     }
 
     /** Returns {@link VotingSet#UNKNOWN} for a region that is not in the topology. */

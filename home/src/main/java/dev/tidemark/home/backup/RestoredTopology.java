@@ -33,7 +33,7 @@ public sealed interface RestoredTopology {
                     .removeIf(entry -> !configured
                             .listNodes(entry.getKey(), Role.RELAY)
                             .containsAll(entry.getValue().listRelays()));
-            return configured.withVotingSets(votingSets);
+            return configured.withVotingSets(votingSets).withRemovedNodes(saved.removedNodes());
         }
     }
 

@@ -276,6 +276,10 @@ public final class MembershipEditor {
     private Topology removeNodes(Predicate<NodeSpec> removed, Map<String, VotingSet> votingSets) {
         Map<String, NodeState> states = new TreeMap<>(topology.nodeStates());
         states.keySet().removeIf(node -> removed.test(topology.getNode(node)));
+        // Release 0.4.0 would drop the names from a topology that it stores or forwards.
+        Stream<String> removedNames = catalog.supports(ClusterVersion.V0_5)
+                ? topology.nodes().stream().filter(removed).map(NodeSpec::name)
+                : Stream.empty();
         return new Topology(
                 topology.homeRegion(),
                 topology.nodes().stream().filter(removed.negate()).toList(),
@@ -284,7 +288,8 @@ public final class MembershipEditor {
                 topology.logMembership().removeSpareNodes(node -> removed.test(topology.getNode(node))),
                 topology.lostNodes().stream()
                         .filter(node -> !removed.test(topology.getNode(node)))
-                        .toList());
+                        .toList(),
+                Stream.concat(topology.removedNodes().stream(), removedNames).toList());
     }
 
     private Catalog createCatalog(Topology nextTopology, List<IndexMetadata> indexes) {

@@ -283,7 +283,9 @@ class MembershipTest extends PlacementFixture {
 
         reconcileFully();
         assertThat(catalog.topology().listVotingRelays("eu")).containsExactly("eu-5", "eu-4", "eu-3");
+        catalog = catalog.withClusterVersion(ClusterVersion.V0_5);
         change(editor -> editor.removeNode("eu-1"));
+        assertThat(catalog.topology().removedNodes()).containsExactly("eu-1");
         assertThat(catalog.topology().nodeStates()).isEqualTo(Map.of("eu-2", NodeState.DRAINED));
     }
 
@@ -340,6 +342,12 @@ class MembershipTest extends PlacementFixture {
         assertThat(index.getTargetGeneration().listReplicaNodes("ap", 3)).containsExactly("ap-1");
         assertThat(new MembershipEditor(createEditor()).addNodes(nodes)).isSameAs(catalog);
 
+        assertThat(new MembershipEditor(new CatalogEditor(
+                                catalog.withClusterVersion(ClusterVersion.V0_5), catalog.seqNo() + 1, Map.of()))
+                        .removeRegion("ap")
+                        .topology()
+                        .removedNodes())
+                .containsExactlyElementsOf(catalog.topology().listNodes("ap", Role.RELAY));
         change(editor -> editor.removeRegion("ap"));
         assertThat(catalog.indexes()).isEqualTo(before.indexes());
         assertThat(catalog.topology()).isEqualTo(before.topology());

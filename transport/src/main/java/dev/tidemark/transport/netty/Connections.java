@@ -197,6 +197,10 @@ final class Connections {
                 metrics.counter("tidemark.transport.sent.bytes", "lane", laneName, "peer_region", region));
     }
 
+    boolean usesTls() {
+        return tls != null;
+    }
+
     List<CertificateExpiry> listExpiringCertificates() {
         return tls == null
                 ? List.of()

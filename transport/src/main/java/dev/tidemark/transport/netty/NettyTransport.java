@@ -57,6 +57,7 @@ public final class NettyTransport implements AutoCloseable {
     private final Connections.Threads threads;
     private final ThreadWatchdog watchdog;
     private final Connections connections;
+    private final RemovalGate removalGate;
     private final PendingCalls pendingCalls;
     private final LargeResponseDecoder responseDecoder;
     private final ChannelFaults channelFaults;
@@ -81,6 +82,7 @@ public final class NettyTransport implements AutoCloseable {
         Connection.Limits limits =
                 new Connection.Limits(maxBodyBytes, settings.get(TransportSettings.MAX_OUTBOUND_BYTES));
         connections = new Connections(identity, membership, settings, threads, limits, new Receiver(), metrics);
+        removalGate = new RemovalGate(membership, connections.usesTls());
         watchdog = new ThreadWatchdog(threads, settings.get(CoreSettings.TIMER_SCALE));
     }
 
@@ -168,6 +170,11 @@ public final class NettyTransport implements AutoCloseable {
             }
             return;
         }
+        String refusal = removalGate.findSendRefusal(frame);
+        if (refusal != null) {
+            observer.onDiscarded(refusal);
+            return;
+        }
         Peer peer = connections.findPeer(node);
         Connection connection = peer == null ? null : peer.selectConnection(lane, frame.estimateSize());
         if (connection == null) {
@@ -219,12 +226,23 @@ public final class NettyTransport implements AutoCloseable {
         @Override
         public void onFrame(Connection connection, Frame frame) {
             Lane lane = connection.getLane();
-            if (frame.isAtDestination()) {
+            String refusal = removalGate.findReceiveRefusal(connection.getPeerName(), frame);
+            if (refusal != null) {
+                refuseFrame(connection, frame, refusal);
+            } else if (frame.isAtDestination()) {
                 deliverFrame(frame, lane, connection);
             } else if (frame.kind() == Kind.REQUEST) {
                 transmitFrame(frame, lane, new FrameResponder(frame, lane, connection)::reject);
             } else {
                 transmitFrame(frame, lane, NettyTransport.this::countDrop);
+            }
+        }
+
+        private void refuseFrame(Connection connection, Frame frame, String reason) {
+            if (frame.kind() == Kind.REQUEST) {
+                new FrameResponder(frame, connection.getLane(), connection).reject(reason);
+            } else {
+                countDrop(reason);
             }
         }
 

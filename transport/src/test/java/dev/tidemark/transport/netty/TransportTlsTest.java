@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -135,6 +136,38 @@ class TransportTlsTest {
                 .contains("node [b] expired at 1970-01-01");
     }
 
+    /** The transport knows a request by this name. */
+    record TopologyRequest() implements Request<Boolean> {
+        @Override
+        public Class<Boolean> getResponseType() {
+            return Boolean.class;
+        }
+    }
+
+    @Test
+    void refusesARemovedNodeOnOpenConnectionsUntilItIsAddedAgain() {
+        Membership membership = new Membership(topology);
+        Endpoint member = startNode("a", clusterSettings, membership);
+        member.onRequest(TopologyRequest.class, Runnable::run, (_, _) -> completedFuture(true));
+        Endpoint removed = startNode("b", clusterSettings);
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> callEcho(removed, "a", Lane.CONTROL, new byte[1]).join().length == 1
+                        && callEcho(member, "b", Lane.CONTROL, new byte[1]).join().length == 1);
+
+        Topology reduced = topology.withNodes(List.of(topology.getNode("a"))).withRemovedNodes(List.of("b"));
+        membership.offerSnapshot(new Membership.Snapshot(1, History.EMPTY, reduced));
+        handledCount.set(0);
+        assertUndelivered(removed, "a");
+        assertUndelivered(member, "b");
+        assertThat(removed.call(new Address("a", Role.RELAY), Lane.CONTROL, new TopologyRequest(), TIMEOUT)
+                        .join())
+                .isTrue();
+
+        membership.offerSnapshot(new Membership.Snapshot(2, History.EMPTY, reduced.withNodes(topology.nodes())));
+        assertThat(callEcho(removed, "a", Lane.CONTROL, new byte[1]).join()).hasSize(1);
+    }
+
     @Test
     void refusesNodeWithoutTlsInBothDirections() {
         Endpoint member = startNode("a", clusterSettings);
@@ -215,9 +248,13 @@ class TransportTlsTest {
     }
 
     private Endpoint startNode(String name, Settings settings) {
+        return startNode(name, settings, new Membership(topology));
+    }
+
+    private Endpoint startNode(String name, Settings settings, Membership membership) {
         NettyTransport transport = NettyTransport.start(
                 new NettyTransport.Identity("cluster", topology.getNode(name)),
-                new Membership(topology),
+                membership,
                 settings,
                 new SimpleMeterRegistry());
         transports.add(transport);

@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus.ratis;
 
+import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
@@ -31,7 +32,8 @@ final class RatisConfiguration {
     private RatisConfiguration() {}
 
     /** Creates the options that are objects. With TLS, gRPC checks a server's certificate against its host. */
-    static Parameters createParameters(NodeSpec node, Settings settings, GuardedRpcType.Hooks hooks) {
+    static Parameters createParameters(
+            NodeSpec node, Settings settings, Membership membership, GuardedRpcType.Hooks hooks) {
         Parameters parameters = new Parameters();
         hooks.addTo(parameters);
         NodeCertificate.loadCertificate(settings, node.name()).ifPresent(identity -> {
@@ -39,7 +41,7 @@ final class RatisConfiguration {
                     parameters,
                     new GrpcTlsConfig(identity.privateKey(), identity.certificate(), identity.authorities(), true));
             GrpcConfigKeys.Server.setServicesCustomizer(
-                    parameters, (builder, _) -> builder.intercept(new SenderVerifier()));
+                    parameters, (builder, _) -> builder.intercept(new SenderVerifier(membership)));
         });
         return parameters;
     }

@@ -154,6 +154,7 @@ public final class RatisMember implements RatisStateMachine.Listener, FollowerAp
                 .setParameters(RatisConfiguration.createParameters(
                         context.node(),
                         context.settings(),
+                        context.membership(),
                         new GuardedRpcType.Hooks(guard, this::startVoteRequest, this::isSkippedVoter, this, timeouts)))
                 .build();
         division = server.getDivision(groupId);

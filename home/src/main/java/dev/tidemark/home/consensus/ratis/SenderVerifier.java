@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus.ratis;
 
+import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.home.consensus.MemberId;
 import dev.tidemark.transport.tls.NodeCertificate;
 import java.util.Objects;
@@ -17,8 +18,8 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
-/** Ends a Raft call at the first request whose sender is not the node that the connection's certificate names. */
-final class SenderVerifier implements ServerInterceptor {
+/** Ends a Raft call at the first request whose sender is not the node that the connection's certificate names, or is a removed one. */
+record SenderVerifier(Membership membership) implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
@@ -39,11 +40,15 @@ final class SenderVerifier implements ServerInterceptor {
                     return;
                 }
                 String senderId = getHeader(message).getRequestorId().toStringUtf8();
-                if (!senderId.isEmpty() && MemberId.parseId(senderId).node().equals(peerName)) {
+                boolean isRemoved = membership.getTopology().isRemoved(peerName);
+                if (!isRemoved
+                        && !senderId.isEmpty()
+                        && MemberId.parseId(senderId).node().equals(peerName)) {
                     super.onMessage(message);
                 } else {
                     refused = true;
-                    String reason = "the certificate of node [" + peerName + "] is not valid for [" + senderId + "]";
+                    String reason = "the certificate of node [" + peerName + "] is not valid "
+                            + (isRemoved ? "since its removal" : "for [" + senderId + "]");
                     call.close(Status.PERMISSION_DENIED.withDescription(reason), new Metadata());
                 }
             }

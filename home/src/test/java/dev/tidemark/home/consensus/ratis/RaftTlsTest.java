@@ -2,7 +2,9 @@ package dev.tidemark.home.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.member.LogCluster;
 import dev.tidemark.transport.tls.CertificateAuthority;
 import dev.tidemark.transport.tls.NodeCertificate;
@@ -59,6 +61,17 @@ class RaftTlsTest {
                             .getCode())
                     .isEqualTo(Status.Code.UNAVAILABLE);
             cluster.assertConverged();
+
+            Membership membership = cluster.getNode("log0").context().membership();
+            Topology topology = membership.getTopology();
+            Topology reduced = topology.withNodes(List.of(topology.getNode("log0"), topology.getNode("log2")))
+                    .withRemovedNodes(List.of("log1"));
+            membership.offerSnapshot(new Membership.Snapshot(
+                    membership.getSnapshot().seqNo() + 1,
+                    membership.getSnapshot().history(),
+                    reduced));
+            assertThat(requestVote(createChannel(port, member, member)).getDescription())
+                    .isEqualTo("the certificate of node [log1] is not valid since its removal");
         }
     }
 
