@@ -85,8 +85,10 @@ class ChangeFeedIT {
         execute("PUT /users", "{'mappings':{'_source':{'excludes':['earlier']}}}");
         execute("PUT /users/_doc/1", "{'name':1,'earlier':1,'later':1}");
         execute("POST /users/_update/1?refresh=true", "{'doc':{'name':2,'earlier':2,'later':2}}");
+        execute("POST /users/_update/1?refresh=true", "{'doc':{'name':4,'later':4}}");
         JsonNode firstPage = execute("GET /users/_changes?after_seq_no=0", "");
-        assertThat(firstPage.findValuesAsString("later")).containsExactly("1", "2");
+        assertThat(firstPage.findValuesAsString("op")).containsExactly("index", "index", "update");
+        assertThat(firstPage.findValuesAsString("later")).containsExactly("1", "2", "4");
         assertThat(firstPage.findValues("earlier")).isEmpty();
 
         rebuildWithHiddenFields("users", "'later','earlier'", 2);
@@ -95,19 +97,19 @@ class ChangeFeedIT {
         JsonNode thirdPage = execute(
                 "GET /users/_changes?cursor=" + secondPage.required("cursor").asString(), "");
         assertThat(secondPage.findValuesAsString("name")).containsExactly("1");
-        assertThat(thirdPage.findValuesAsString("name")).containsExactly("2");
+        assertThat(thirdPage.findValuesAsString("name")).containsExactly("2", "4");
         for (JsonNode page : List.of(secondPage, thirdPage)) {
             assertThat(page.findValues("earlier")).isEmpty();
             assertThat(page.findValues("later")).isEmpty();
         }
         execute("PUT /users/_doc/3?refresh=true", "{'name':3,'earlier':3,'later':3}");
         JsonNode changes = execute("GET /users/_changes?after_seq_no=0", "").required("changes");
-        assertThat(changes.findValuesAsString("name")).containsExactly("1", "2", "3");
+        assertThat(changes.findValuesAsString("name")).containsExactly("1", "2", "4", "3");
         assertThat(changes.findValues("earlier")).isEmpty();
         assertThat(changes.findValues("later")).isEmpty();
         assertThat(execute("GET /users/_changes?after_seq_no=0&_source=later", "")
                         .findValues("_source"))
-                .hasSize(2)
+                .hasSize(3)
                 .allMatch(JsonNode::isEmpty);
 
         rebuildWithHiddenFields("users", "'later'", 3);
@@ -122,7 +124,7 @@ class ChangeFeedIT {
                 .hasToString("{}");
         assertThat(execute("GET /users/_changes?after_seq_no=0&_source=false", "")
                         .required("changes"))
-                .hasSize(4);
+                .hasSize(5);
     }
 
     @Test
