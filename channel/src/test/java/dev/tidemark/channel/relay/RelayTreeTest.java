@@ -13,6 +13,9 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.simulator.FaultyDisk;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -443,6 +446,32 @@ class RelayTreeTest {
 
         channel.replaceHistory(new TestHistory(channel.topology, 100, 1));
         channel.waitUntil(() -> channel.getLink("eu-1").needsReseed(), Duration.ofSeconds(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheWritesAfterAReseedUnlessTheRegionReturnsLate(boolean returnsLate) {
+        SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
+        channel.runWrites(SECOND);
+        channel.replaceHistory(new TestHistory(channel.topology, 99, (1L << 31) - 500));
+        channel.runWrites(Duration.ofSeconds(3));
+        channel.cutLinks("eu", "home");
+        long reseedSeqNo = 1L << 40;
+        channel.commitBatch(channel.getHistory().addReseed(reseedSeqNo));
+        channel.runWrites(SECOND);
+        channel.simulation.runFor(Duration.ofSeconds(returnsLate ? 61 : 0));
+
+        channel.healLinks();
+        channel.runWrites(Duration.ofSeconds(5));
+        channel.waitUntil(() -> EU_RELAYS.stream().allMatch(channel::isCurrent), Duration.ofSeconds(10));
+
+        RoleContext exporter = channel.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS);
+        for (String relay : EU_RELAYS) {
+            var scan = new DeleteScan(TestHistory.INDEX_ID, reseedSeqNo, true);
+            var page = exporter.endpoint().call(new Address(relay, Role.RELAY), Lane.BULK, scan, SECOND);
+            channel.waitUntil(page::isDone, SECOND);
+            assertThat(page.join().afterSeqNo() > reseedSeqNo + 1).as(relay).isEqualTo(returnsLate);
+        }
     }
 
     @ParameterizedTest
