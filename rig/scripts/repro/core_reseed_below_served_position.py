@@ -8,16 +8,19 @@ So it supersedes nothing. With --control, no restart follows the backup.
 import shutil
 import time
 
-from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
+from harness import IS_CONTROL, Cluster, Response, run_reproduction, send_request, wait_until
 from jump_support import restart_home_under_writes
 from operator_support import (
     LOG_NODES,
     create_backup,
     create_index,
     get_health,
+    is_green_but_for_hold,
+    is_refused_by_hold,
     kill_nodes,
     log_step,
     refresh_region,
+    require_success,
     restore_node,
     run_membership_command,
     run_parallel,
@@ -55,18 +58,23 @@ def reproduce() -> list[str]:
         if not wait_for_mismatch(url, "us-east", 30):
             raise RuntimeError("the region reports no history mismatch")
 
-        def get_read_status() -> int:
-            return send_request("GET", f"{url}/listings/_doc/earlier?max_lag=5s").status
+        def read_document() -> Response:
+            return send_request("GET", f"{url}/listings/_doc/earlier?max_lag=5s")
 
         violations = []
         for number in (1, 2):
             response = send_request("POST", f"{url}/_reseed?before_load=true")
             log_step(f"re-seed {number}: {response.status} {response.body}")
-            send_request("POST", f"{url}/_write_hold/_release")
-            if wait_until(lambda: get_read_status() == 200, 25):
-                break
+            deadline = time.monotonic() + 25
+            if wait_until(lambda: is_green_but_for_hold(url), 25):
+                if not is_refused_by_hold(held_read := send_request("GET", f"{url}/listings/_doc/earlier")):
+                    violations.append(f"during the hold, a read gets {held_read.status}: {held_read.body}")
+                if not require_success("POST", f"{url}/_write_hold/_release").body["released"]:
+                    raise RuntimeError("home had no write hold")
+                if wait_until(lambda: read_document().status == 200, deadline - time.monotonic()):
+                    break
             violations.append(
-                f"25 s after re-seed {number} (status {response.status}), a read gets {get_read_status()};"
+                f"25 s after re-seed {number} (status {response.status}), a read gets {read_document().status};"
                 f" problems: {get_health(url).get('problems')}"
             )
         return violations

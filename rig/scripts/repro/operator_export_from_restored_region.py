@@ -20,7 +20,7 @@ from operator_support import (
     run_export,
     run_parallel,
     start_nodes,
-    wait_for_green,
+    wait_for_green_but_for_hold,
     wait_for_mismatch,
     write_bulk,
 )
@@ -40,7 +40,7 @@ def reproduce() -> list[str]:
             shutil.rmtree(cluster.directory / "data" / node)
         run_parallel(lambda node: restore_node(cluster, backup_directory, node), LOG_NODES)
         start_nodes(cluster, LOG_NODES)
-        wait_for_green(url)
+        wait_for_green_but_for_hold(url)
         if not wait_for_mismatch(url, "us-west"):
             raise RuntimeError("us-west reports no history mismatch")
 

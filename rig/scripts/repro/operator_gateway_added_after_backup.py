@@ -9,6 +9,7 @@ from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_un
 from operator_support import (
     create_backup,
     create_index,
+    is_refused_by_hold,
     kill_nodes,
     log_step,
     refresh_region,
@@ -45,6 +46,10 @@ def reproduce() -> list[str]:
         if not IS_CONTROL:
             start_nodes(cluster, list(REPLACEMENTS), "--wipe")
         run_reseed(url, timeout=90)
+        if not wait_until(lambda: is_refused_by_hold(send_request("GET", f"{member_url}/listings/_doc/lost")), 30):
+            return ["during the hold, a gateway of the backup does not refuse reads after the re-seed"]
+        if send_request("GET", f"{added_url}/listings/_doc/lost").status == 200:
+            return ["during the hold, the added gateway serves the lost history after the re-seed"]
         resume_writes(url)
 
         def get_status(gateway_url: str) -> int:

@@ -7,14 +7,14 @@ With --no-rows, no document changes after the backup.
 
 import sys
 
-from harness import IS_CONTROL, Cluster, run_reproduction
+from harness import IS_CONTROL, Cluster, run_reproduction, send_request
 from operator_support import (
     create_backup,
     create_index,
-    read_sources,
     refresh_region,
     require_success,
     restore_home,
+    resume_writes,
     run_export,
     run_load,
     run_reseed,
@@ -54,20 +54,32 @@ def reproduce() -> list[str]:
         run_reseed(url)
 
         violations = []
-        if run_load(url, "v2", export_file).returncode != 0 or "relisted" not in read_sources(url, "advanced"):
+        first_load = run_load(url, "v2", export_file)
+        if first_load.returncode != 0 or f"{2 if HAS_ROWS else 0} saved" not in first_load.stdout:
             violations.append("the first load fails, or does not save the relisted id")
+        if list(require_success("GET", f"{url}/_alias/advanced").body) != ["v2"]:
+            violations.append("the first load does not move the alias")
         if not IS_CONTROL:
             create_index(url, "v3")
             move_alias(url, "advanced", "v3")
             move_alias(url, "reverted", "v1")
             require_success("PUT", f"{url}/v2/_settings", {"skip_writes_to_deleted": False})
+        # A change of these settings does not wait for the region.
+        refresh_region(url)
         paths = ("_alias/advanced", "_alias/reverted", "v2/_settings")
         expected_bodies = {path: require_success("GET", f"{url}/{path}").body for path in paths}
         if (exit_code := run_load(url, "v2", export_file).returncode) != (0 if IS_CONTROL else 1):
             violations.append(f"the second load exits with {exit_code}")
+        refresh_region(url)
         for path, expected in expected_bodies.items():
             if (body := require_success("GET", f"{url}/{path}").body) != expected:
                 violations.append(f"the second load has changed {path} from {expected} to {body}")
+        # The hold awaits the export of v1, and no document can be read before it ends.
+        resume_writes(url)
+        refresh_region(url)
+        relisted = send_request("GET", f"{url}/v2/_doc/relisted")
+        if relisted.status != 200 or relisted.body["_source"] != {"price": 1}:
+            violations.append(f"the relisted id has {relisted.status} {relisted.body}")
         return violations
 
 

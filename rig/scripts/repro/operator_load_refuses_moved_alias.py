@@ -8,7 +8,6 @@ With --leader-change, the leader restarts after each load.
 import sys
 
 from harness import IS_CONTROL, Cluster, run_reproduction, wait_until
-from library_support import wait_for_green
 from operator_support import (
     create_backup,
     create_index,
@@ -21,6 +20,7 @@ from operator_support import (
     run_load,
     run_parallel,
     run_reseed,
+    wait_for_green_but_for_hold,
     wait_for_mismatch,
     write_bulk,
 )
@@ -64,8 +64,7 @@ def reproduce() -> list[str]:
                 leader = wait_until(cluster.get_leader, 30)
                 cluster.run_local("stop", leader)
                 cluster.run_local("start", leader)
-                if not wait_for_green(url):
-                    raise RuntimeError("the region is not green after the leader's restart")
+                wait_for_green_but_for_hold(url, 60)
         refresh_region(url)
         actual_sources = read_sources(url, "listings")
         if actual_sources == expected_sources and not any(result.returncode for result in results):

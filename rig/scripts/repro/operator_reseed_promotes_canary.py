@@ -8,6 +8,7 @@ from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_un
 from operator_support import (
     create_backup,
     create_index,
+    is_refused_by_hold,
     refresh_region,
     require_success,
     restore_home,
@@ -54,6 +55,8 @@ def reproduce() -> list[str]:
         if not wait_for_mismatch(url, "us-west"):
             raise RuntimeError("us-west reports no history mismatch")
         run_reseed(url)
+        if not is_refused_by_hold(held_read := send_request("GET", f"{url}/listings/_count")):
+            return [f"during the hold, a count gets {held_read.status} after the re-seed: {held_read.body}"]
         resume_writes(url)
         actual_count = count_matches()
         if actual_count == expected_count:

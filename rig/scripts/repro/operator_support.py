@@ -85,6 +85,24 @@ def wait_for_green(url: str, timeout: float = 240) -> None:
         raise RuntimeError(f"{url} is not green after {timeout} s: {get_health(url)}")
 
 
+def is_green_but_for_hold(url: str) -> bool:
+    """Returns whether the region follows home with current replicas, and has no problem other than a write hold."""
+    health = get_health(url)
+    problems = health.get("problems", [])
+    # A region within a hold claims no freshness.
+    other_problems = [problem for problem in problems if problem != "the lag is unknown"]
+    return health.get("status") == "green" or (len(other_problems) == 1 and "write hold" in other_problems[0])
+
+
+def wait_for_green_but_for_hold(url: str, timeout: float = 240) -> None:
+    if not wait_until(lambda: is_green_but_for_hold(url), timeout, 0.5):
+        raise RuntimeError(f"{url} has a problem other than the write hold after {timeout} s: {get_health(url)}")
+
+
+def is_refused_by_hold(response: Response) -> bool:
+    return response.status == 503 and "write hold" in str(response.body)
+
+
 def bootstrap_home(url: str, first_history: bool = True, send: Callable[..., Response] = send_request) -> None:
     """Repeats the bootstrap until its status is final. Nodes of 0.3.0 or earlier refuse it, and need none."""
     path = f"/_bootstrap?first_history={str(first_history).lower()}"
