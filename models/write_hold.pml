@@ -4,6 +4,7 @@
  * Position 0 is the backup, and 1 and 2 are lost. Each region holds any of them. Region 2 joined after the backup, at position 1, so
  * only an export names it. A report may precede its relay's comparison of the histories, and a new leader has no report. The operator
  * loads the exports of two indexes in any order, from any region and at any time, or asks for the end of the hold without an export.
+ * Region 2 may not know home's address, so it need not report if the export has read its logs and found no later position.
  * The hold never ends while an index lacks a position that some region holds.
  *
  * Not modelled: a region that joined after the backup, alone holds lost writes, and is unreachable. Nothing can name it.
@@ -12,7 +13,7 @@
  *   TRUST_FIRST_REPORT   a report without a mismatch confirms its region
  *   IGNORE_UNKNOWN       a region without a report does not block the end
  *   BACKUP_REGIONS_ONLY  home awaits only the regions of its own topology
- *   KEEP_EARLIER_LOADS   an index stays loaded after a report beyond its export
+ *   KEEP_EARLIER_LOADS   an index stays loaded after a report or another export beyond its own
  */
 #define UNKNOWN 9
 #define ADDED 2
@@ -60,12 +61,12 @@ end:
        holds && held[region] > 0 && stored[index] >= held[region] && LOST <= held[region] ->
 #ifndef KEEP_EARLIER_LOADS
        if
-       :: export_seq_no < LOST -> loaded[0] = false; loaded[1] = false
+       :: export_seq_no < MAX(LOST, held[region]) -> loaded[0] = false; loaded[1] = false
        :: else
        fi;
 #endif
        if
-       :: loaded[1 - index] && ALL_KNOWN(true) -> end_hold()
+       :: loaded[1 - index] && ALL_KNOWN(held[ADDED] > held[region]) -> end_hold()
        :: !loaded[1 - index] -> loaded[index] = true; export_seq_no = held[region]
        :: else
        fi

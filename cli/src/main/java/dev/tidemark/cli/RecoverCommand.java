@@ -237,8 +237,8 @@ final class RecoverCommand implements Callable<Integer> {
                 return replication;
             }
         }
-        throw new IllegalStateException(
-                "home has no leader after " + LEADER_TIMEOUT.toSeconds() + " s; start every restored log node");
+        throw new IllegalStateException("home has no leader after " + LEADER_TIMEOUT.toSeconds()
+                + " s; start every restored log node, and use a gateway of a region that the backup has");
     }
 
     private static JsonNode fetchJson(RestTarget target, String path) throws IOException {

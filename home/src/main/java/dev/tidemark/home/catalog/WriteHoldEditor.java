@@ -19,8 +19,9 @@ public record WriteHoldEditor(CatalogEditor editor) {
         if (hold == null) {
             return editor.catalog();
         }
-        WriteHold current = hold.discardOutdatedLoads(lostSeqNo);
         long exportSeqNo = request.getCoverage().seqNo();
+        // A longer export may be the only evidence of a region that cannot report.
+        WriteHold current = hold.discardOutdatedLoads(Math.max(exportSeqNo, lostSeqNo));
         WriteHold next = current.recordLoad(
                 request.indexName(),
                 request.regionIndexNames(),

@@ -168,6 +168,14 @@ final class RegionEvidence {
             relaysByRegion.putAll(topology.collectVotingRelays());
         } else {
             relaysByRegion.putAll(coverage.votingRelaysByRegion());
+            // A region that joined after the backup cannot learn the addresses of a home that has moved.
+            relaysByRegion
+                    .entrySet()
+                    .removeIf(entry -> !topology.listRegions().contains(entry.getKey())
+                            && entry.getValue().stream()
+                                            .filter(coverage.coveredRelays()::contains)
+                                            .count()
+                                    > entry.getValue().size() / 2);
         }
         if (coverage.gatewayRegion() != null) {
             relaysByRegion.putIfAbsent(coverage.gatewayRegion(), List.of());

@@ -109,6 +109,28 @@ class RegionEvidenceTest {
     }
 
     @Test
+    void takesTheLogsOfARegionThatTheBackupLacksForItsReport() {
+        var relaysByRegion =
+                Map.of("eu", List.of("eu-1", "eu-2", "eu-3"), "asia", List.of("asia-1", "asia-2", "asia-3"));
+        var coverage = new ExportCoverage(lostHistory.epochs(), EXPORT_SEQ_NO, relaysByRegion, "us", null, false);
+        assertUnknown("[asia, eu]", () -> completeHold(coverage.withCoveredRelays(List.of("asia-1", "eu-1", "eu-2"))));
+        reportLostWrites(EXPORT_SEQ_NO, "eu-1", "eu-2");
+
+        assertThat(completeHold(coverage.withCoveredRelays(List.of("asia-1", "asia-2"))))
+                .isNull();
+    }
+
+    @Test
+    void awaitsALoadedIndexAgainAfterALongerExport() {
+        reportLostWrites(EXPORT_SEQ_NO, "eu-1", "eu-2");
+        recordLoad("items", createCoverage(EXPORT_SEQ_NO), "items", "orders");
+
+        assertThat(recordLoad("orders", createCoverage(EXPORT_SEQ_NO + 1), "items", "orders"))
+                .extracting(WriteHold::pendingIndexNames)
+                .isEqualTo(List.of("items"));
+    }
+
+    @Test
     void awaitsTheFirstReportsOfANewTerm() {
         home.changeLeader();
         home.createIndex("other", "{}");

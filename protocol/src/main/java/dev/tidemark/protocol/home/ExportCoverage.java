@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param gatewayRegion the region through which the request arrives; home's topology may lack it
  * @param allowsMissingWrites whether the operator accepts the loss of the writes that only a region holds
  * @param gapSeqNo if positive, the export lacks some writes after this position, which a region with a later read point serves
+ * @param coveredRelays those whose logs the export has read to their ends, and which hold no record that it lacks
  * @param directories where {@code recover} has the backup and the exports, or null
  */
 public record ExportCoverage(
@@ -29,11 +30,14 @@ public record ExportCoverage(
         @Nullable String gatewayRegion,
         boolean allowsMissingWrites,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long gapSeqNo,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> coveredRelays,
         CompletedRecovery.@Nullable Directories directories) {
     public static final ExportCoverage NONE = createEmpty(null, false);
 
     public ExportCoverage {
         Objects.requireNonNull(epochs, "[epochs] is required");
+        // A request of an earlier build lacks the component.
+        coveredRelays = Objects.requireNonNullElse(coveredRelays, List.of());
     }
 
     public ExportCoverage(
@@ -43,7 +47,7 @@ public record ExportCoverage(
             @Nullable String formerHome,
             @Nullable String gatewayRegion,
             boolean allowsMissingWrites) {
-        this(epochs, seqNo, votingRelaysByRegion, formerHome, gatewayRegion, allowsMissingWrites, 0, null);
+        this(epochs, seqNo, votingRelaysByRegion, formerHome, gatewayRegion, allowsMissingWrites, 0, List.of(), null);
     }
 
     public static ExportCoverage createEmpty(@Nullable String formerHome, boolean allowsMissingWrites) {
@@ -52,7 +56,15 @@ public record ExportCoverage(
 
     public ExportCoverage withGatewayRegion(String region) {
         return new ExportCoverage(
-                epochs, seqNo, votingRelaysByRegion, formerHome, region, allowsMissingWrites, gapSeqNo, directories);
+                epochs,
+                seqNo,
+                votingRelaysByRegion,
+                formerHome,
+                region,
+                allowsMissingWrites,
+                gapSeqNo,
+                coveredRelays,
+                directories);
     }
 
     public ExportCoverage withGapSeqNo(long newGapSeqNo) {
@@ -64,6 +76,20 @@ public record ExportCoverage(
                 gatewayRegion,
                 allowsMissingWrites,
                 newGapSeqNo,
+                coveredRelays,
+                directories);
+    }
+
+    public ExportCoverage withCoveredRelays(List<String> newCoveredRelays) {
+        return new ExportCoverage(
+                epochs,
+                seqNo,
+                votingRelaysByRegion,
+                formerHome,
+                gatewayRegion,
+                allowsMissingWrites,
+                gapSeqNo,
+                newCoveredRelays,
                 directories);
     }
 
@@ -76,6 +102,7 @@ public record ExportCoverage(
                 gatewayRegion,
                 allowsMissingWrites,
                 gapSeqNo,
+                coveredRelays,
                 newDirectories);
     }
 

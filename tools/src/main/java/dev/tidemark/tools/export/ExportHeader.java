@@ -28,6 +28,7 @@ import tools.jackson.databind.JsonNode;
  * @param catalog that at {@code watermark}, without the other indexes; null from release 0.4.0
  * @param formerHome the backup's home, or the log node's; null from release 0.4.0
  * @param baseCatalog the same at {@code baseSeqNo}, if it is known
+ * @param coveredRelays see {@link ExportCoverage#coveredRelays}
  * @param gapSeqNo the region's read point, if the rows lack some writes after it; otherwise 0
  * @param lastMissingSeqNo the position through which the deletes were derived from the ids of the backup, or 0
  * @param unexportedChanges null unless {@code export} has written the file from a region
@@ -51,6 +52,7 @@ public record ExportHeader(
         @Nullable String formerHome,
         @Nullable EncodedCatalog catalog,
         @Nullable EncodedCatalog baseCatalog,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> coveredRelays,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long gapSeqNo,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long lastMissingSeqNo,
         @Nullable UnexportedChanges unexportedChanges) {
@@ -74,7 +76,8 @@ public record ExportHeader(
         Map<String, List<String>> relaysByRegion =
                 catalog == null ? null : catalog.decodeCatalog().topology().collectVotingRelays();
         return new ExportCoverage(epochs, watermark, relaysByRegion, formerHome, null, allowsMissingWrites)
-                .withGapSeqNo(gapSeqNo);
+                .withGapSeqNo(gapSeqNo)
+                .withCoveredRelays(coveredRelays);
     }
 
     /** Fails if home, which has this history through {@code sharedSeqNo}, may have documents whose deletes the backup could not show. */
@@ -106,6 +109,7 @@ public record ExportHeader(
                 formerHome,
                 catalog,
                 baseCatalog,
+                coveredRelays,
                 newGapSeqNo,
                 newLastMissingSeqNo,
                 newUnexportedChanges);

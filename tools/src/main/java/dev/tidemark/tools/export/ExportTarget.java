@@ -17,6 +17,7 @@ import dev.tidemark.protocol.home.RebuildOptions;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.export.CatalogClient.NewWrite;
 import dev.tidemark.tools.load.Row;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,8 +47,6 @@ public final class ExportTarget {
 
     /** A change of leader also fails a condition, because the new leader does not know which indexes were written last. */
     private static final int MAX_REPLACEMENT_ATTEMPTS = 3;
-
-    private record NewWrite(String indexName, String id, long seqNo) {}
 
     private final RestTarget gateway;
     private final ExportHeader header;
@@ -360,7 +359,7 @@ public final class ExportTarget {
         if (client.listDifferences(transition).isEmpty()) {
             return;
         }
-        client.recoverCatalog(transition);
+        client.recoverCatalog(client.omitWrittenIndexes(transition, homeCatalog));
         log.accept("repeated the lost deletions of indexes and changes of cluster settings");
         setHomeState(fetchCurrentHistory());
         unexportedDifferences =
@@ -446,19 +445,10 @@ public final class ExportTarget {
 
     /** Returns the first write or delete in {@code index} after the shared position, or {@code bound} if that is earlier. */
     private NewWrite findEarliestWrite(ServedIndex index, NewWrite bound) throws IOException {
-        NewWrite earliest = bound;
-        String path = "/_history/changes?index_id=" + index.id() + "&after=" + sharedSeqNo + "&cursor=";
-        for (String cursor = "0"; cursor != null; ) {
-            JsonNode page = sendIdempotent("GET", path + cursor, "");
-            if (page.has("seq_no") && page.get("seq_no").asLong() < earliest.seqNo()) {
-                earliest = new NewWrite(
-                        index.name(),
-                        page.required("id").asString(),
-                        page.get("seq_no").asLong());
-            }
-            cursor = page.required("cursor").stringValue(null);
-        }
-        return earliest;
+        return new CatalogClient(gateway)
+                .findEarliestWrite(index.id(), index.name(), sharedSeqNo)
+                .filter(write -> write.seqNo() < bound.seqNo())
+                .orElse(bound);
     }
 
     private void deletePredecessor(ServedIndex predecessor) throws IOException {

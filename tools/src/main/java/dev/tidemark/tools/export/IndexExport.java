@@ -133,6 +133,7 @@ public final class IndexExport {
                 base.map(PastIndexes::catalog)
                         .map(past -> ExportHeader.encodeWithOneIndex(past.decodeCatalog(), index.id()))
                         .orElse(null),
+                survivor.coveredRelays(),
                 0,
                 0,
                 null);

@@ -46,6 +46,7 @@ public final class LogNodeExport {
                 catalog.topology().homeRegion(),
                 ExportHeader.encodeWithOneIndex(catalog, exported.id()),
                 null,
+                List.of(),
                 0,
                 0,
                 null);

@@ -83,8 +83,9 @@ public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sh
 
     /** Repeats the lost changes, except that the staged indexes are live. Returns home's resulting catalog. */
     public Catalog stageCatalog(SurvivingHistory history) throws IOException {
-        return new CatalogClient(history.gateway())
-                .recoverCatalog(CatalogTransition.create(base, createStagedCatalog(), sharedSeqNo));
+        CatalogClient client = new CatalogClient(history.gateway());
+        return client.recoverCatalog(
+                client.omitWrittenIndexes(CatalogTransition.create(base, createStagedCatalog(), sharedSeqNo), home));
     }
 
     public void deleteStagedIndexes(SurvivingHistory history) throws IOException {

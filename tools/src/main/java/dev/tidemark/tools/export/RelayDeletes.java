@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
@@ -31,6 +33,9 @@ final class RelayDeletes {
     /** The relay that had the previous page comes first, so that a dead one delays only the search after a gap. */
     private final List<String> relays;
 
+    /** @param coveredRelays those whose logs are not empty, and are a prefix of the longest one */
+    record LogEnd(RegionHistory region, List<String> coveredRelays) {}
+
     RelayDeletes(RestTarget gateway, RegionHistory region, long indexId) {
         this.gateway = gateway;
         this.region = region;
@@ -44,7 +49,7 @@ final class RelayDeletes {
      *
      * @param log receives a message if some relays do not answer
      */
-    RegionHistory findLogEnd(Consumer<String> log) throws IOException {
+    LogEnd findLogEnd(Consumer<String> log) throws IOException {
         // Regions with one watermark can hold different numbers of records after it.
         List<String> candidates = Stream.concat(region.relays().stream(), region.remoteRelays().stream())
                 .toList();
@@ -58,6 +63,7 @@ final class RelayDeletes {
         String endRelay = null;
         Set<String> sourceRelays = new LinkedHashSet<>(relays);
         List<String> failedRelays = new ArrayList<>();
+        Map<String, DeletePage> pagesByRelay = new TreeMap<>();
         for (int index = 0; index < responses.length; index++) {
             if (!responses[index].isSuccessful()) {
                 failedRelays.add(candidates.get(index));
@@ -66,6 +72,7 @@ final class RelayDeletes {
             // A shorter log may have the records of a gap in the longest one.
             sourceRelays.add(candidates.get(index));
             DeletePage page = Json.MAPPER.readValue(responses[index].body(), DeletePage.class);
+            pagesByRelay.put(candidates.get(index), page);
             if (!hasRecords(page) || !(sharesHistory(page) || supersedesRegion(page)) || followsRecoveredHome(page)) {
                 continue;
             }
@@ -87,7 +94,7 @@ final class RelayDeletes {
             log.accept(
                     "the relays " + failedRelays + " do not answer, so the file lacks any write that only they hold");
         }
-        return new RegionHistory(
+        RegionHistory end = new RegionHistory(
                 region.name(),
                 endSeqNo,
                 endEpochs,
@@ -97,6 +104,16 @@ final class RelayDeletes {
                 region.indexes(),
                 region.changesByIndexId(),
                 region.catalog());
+        pagesByRelay.values().removeIf(page -> !isPrefix(page, end));
+        return new LogEnd(end, List.copyOf(pagesByRelay.keySet()));
+    }
+
+    private static boolean isPrefix(DeletePage page, RegionHistory end) {
+        return page.headSeqNo() > 0
+                && new History(end.epochs())
+                                .findCommonSeqNo(
+                                        Math.min(page.headSeqNo(), end.watermark()), new History(page.epochs()))
+                        == page.headSeqNo();
     }
 
     /** A log continues the read point through a re-seed that the region has not finished. Only home's epochs show that this is not its own. */

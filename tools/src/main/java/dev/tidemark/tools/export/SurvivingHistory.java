@@ -24,18 +24,24 @@ import org.jspecify.annotations.Nullable;
  * @param readPoint the state at which the region's searches answer
  * @param logEnd the region with the position and the epochs at that end
  * @param lastIndexes the definitions at that end
+ * @param coveredRelays see {@link ExportCoverage#coveredRelays}
  */
 public record SurvivingHistory(
-        RestTarget gateway, RegionHistory readPoint, RegionHistory logEnd, PastIndexes lastIndexes) {
+        RestTarget gateway,
+        RegionHistory readPoint,
+        RegionHistory logEnd,
+        PastIndexes lastIndexes,
+        List<String> coveredRelays) {
     /** {@code log} receives a message if some relays do not answer. */
     public static SurvivingHistory fetchHistory(RestTarget gateway, Consumer<String> log) throws IOException {
         RegionHistory readPoint = IndexExport.fetchHistory(gateway);
-        RegionHistory logEnd = new RelayDeletes(gateway, readPoint, 0).findLogEnd(log);
+        RelayDeletes.LogEnd end = new RelayDeletes(gateway, readPoint, 0).findLogEnd(log);
+        RegionHistory logEnd = end.region();
         PastIndexes lastIndexes = logEnd.watermark() == readPoint.watermark()
                 ? new PastIndexes(readPoint.epochs(), readPoint.indexes(), readPoint.catalog())
                 : fetchPastIndexes(gateway, logEnd, logEnd.watermark())
                         .orElseThrow(() -> new IOException(IndexExport.RELAY_FAILURE_MESSAGE));
-        return new SurvivingHistory(gateway, readPoint, logEnd, lastIndexes);
+        return new SurvivingHistory(gateway, readPoint, logEnd, lastIndexes, end.coveredRelays());
     }
 
     public List<ServedIndex> listIndexes() {
@@ -56,18 +62,20 @@ public record SurvivingHistory(
                 new PastIndexes(
                         lastIndexes.epochs(),
                         ServedIndex.describeIndexes(catalog, logEnd.name()),
-                        EncodedCatalog.encodeCatalog(catalog)));
+                        EncodedCatalog.encodeCatalog(catalog)),
+                coveredRelays);
     }
 
     public ExportCoverage createCoverage(String formerHome, boolean allowsMissingWrites) {
         Catalog catalog = findCatalog();
         return new ExportCoverage(
-                logEnd.epochs(),
-                logEnd.watermark(),
-                catalog == null ? null : catalog.topology().collectVotingRelays(),
-                formerHome,
-                null,
-                allowsMissingWrites);
+                        logEnd.epochs(),
+                        logEnd.watermark(),
+                        catalog == null ? null : catalog.topology().collectVotingRelays(),
+                        formerHome,
+                        null,
+                        allowsMissingWrites)
+                .withCoveredRelays(coveredRelays);
     }
 
     Optional<PastIndexes> fetchPastIndexes(long seqNo) throws IOException {

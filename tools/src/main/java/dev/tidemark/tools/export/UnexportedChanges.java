@@ -69,7 +69,7 @@ public record UnexportedChanges(EncodedCatalog base, EncodedCatalog survivor, Li
                 selectIndexes(base.decodeCatalog(), ids::contains), selectIndexes(last, ids::contains), sharedSeqNo);
     }
 
-    private static Catalog selectIndexes(Catalog catalog, LongPredicate isSelected) {
+    static Catalog selectIndexes(Catalog catalog, LongPredicate isSelected) {
         List<IndexMetadata> indexes = catalog.indexes().stream()
                 .filter(index -> isSelected.test(index.id()))
                 .toList();

@@ -52,6 +52,7 @@ class ExportChecksumTest {
                 "us",
                 null,
                 null,
+                List.of(),
                 0,
                 0,
                 null);

@@ -15,10 +15,12 @@ import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.home.CheckWriteHoldRequest;
+import dev.tidemark.protocol.home.CompareCatalogRequest;
 import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
 import java.io.IOException;
@@ -28,6 +30,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +38,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Loads through a stub of a gateway whose home was restored from a backup. */
 class ExportTargetTest {
@@ -51,6 +56,7 @@ class ExportTargetTest {
 
     private final RestClient client = new RestClient(1, Credentials.NONE);
     private final List<String> messages = new ArrayList<>();
+    private final Map<String, byte[]> requestBodiesByPath = new ConcurrentHashMap<>();
     private HttpServer gateway;
     private long afterSeqNo = BACKUP_SEQ_NO;
     private long lastMissingSeqNo;
@@ -186,6 +192,29 @@ class ExportTargetTest {
         assertThatThrownBy(() -> createTarget(false)).hasMessageContaining("the backup from which home was restored");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotPurgeAnIndexThatClientsWroteBeforeALateHold(boolean hasWrites) throws IOException {
+        Catalog base = EMPTY_CATALOG.withIndexes(List.of(new IndexMetadata(2, "orders", List.of(), Map.of(), null)));
+        unexportedChanges = new UnexportedChanges(
+                EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(EMPTY_CATALOG), List.of());
+        setHomeState(base.withWriteHold(WriteHold.WITHOUT_BACKUP), INDEX);
+        ObjectNode changes = Json.MAPPER.createObjectNode().putNull("cursor");
+        addRoute(
+                "/_history/changes", 200, hasWrites ? changes.put("id", "order").put("seq_no", HOME_SEQ_NO) : changes);
+        addRoute(
+                "/_history/catalog/_compare",
+                200,
+                new CompareCatalogRequest.Result(List.of("index [orders] was deleted for good")));
+        addRoute("/_history/catalog/_recover", 200, EncodedCatalog.encodeCatalog(base));
+
+        createTarget(true).prepareIndex();
+
+        CatalogTransition sent =
+                Json.MAPPER.readValue(requestBodiesByPath.get("/_history/catalog/_recover"), CatalogTransition.class);
+        assertThat(sent.base().decodeCatalog().indexes()).hasSize(hasWrites ? 0 : 1);
+    }
+
     private static Catalog createRecoveredCatalog() {
         return EMPTY_CATALOG.withLastRecovery(
                 new CompletedRecovery(BACKUP_SEQ_NO, RECOVERED_SEQ_NO, HOLD_END_SEQ_NO, null));
@@ -251,6 +280,7 @@ class ExportTargetTest {
 
     private void addRoute(String path, int status, Object response) {
         gateway.createContext(path, exchange -> {
+            requestBodiesByPath.put(path, exchange.getRequestBody().readAllBytes());
             byte[] body = Json.MAPPER.writeValueAsBytes(response);
             exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
@@ -279,6 +309,7 @@ class ExportTargetTest {
                 null,
                 null,
                 null,
+                List.of(),
                 0,
                 lastMissingSeqNo,
                 unexportedChanges);

@@ -191,6 +191,16 @@ class IndexExportTest {
     }
 
     @Test
+    void namesOnlyTheRelaysWhoseLogsItCovers() throws IOException {
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())).getFirst())
+                .contains("'coveredRelays':['eu-1','us-1']");
+        homeHistory = HISTORY.appendEpoch(8, READ_POINT_SEQ_NO + 1);
+        setDivergentLogs("us-1", homeHistory);
+
+        assertThat(exportLines(createIndex(INDEX_ID, List.of())).getFirst()).contains("'coveredRelays':['eu-1']");
+    }
+
+    @Test
     void exportsTheLogOfAReseedThatTheRegionHasNotFinished() throws IOException {
         History restored = HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1);
         homeHistory = HISTORY.appendEpoch(9, BACKUP_SEQ_NO + 1);
