@@ -4,7 +4,6 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.ClusterVersion;
-import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -20,7 +19,6 @@ import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.export.CatalogClient.NewWrite;
 import dev.tidemark.tools.load.Row;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -226,30 +224,13 @@ public final class ExportTarget {
         return index.settings().path("allow_recreate").asString("false").equals("false");
     }
 
-    /** Returns the recovery that has loaded an earlier part of the export's history, if home knows it. */
-    private Optional<CompletedRecovery> findRecovery() {
-        return Optional.ofNullable(homeCatalog)
-                .map(Catalog::lastRecovery)
-                .filter(recovery -> recovery.backupSeqNo() == sharedSeqNo);
-    }
-
-    /** Returns whether home has had the index, even if it has purged it since. */
-    private boolean wasIndexRecovered() {
-        return exported.id()
-                <= findRecovery().map(CompletedRecovery::exportSeqNo).orElse(0L);
-    }
-
-    /** A client may create an index during the hold, which then gets the rows of the lost index of that name. */
-    private boolean isRecoveredUnderNewId(ServedIndex index) {
-        return index.id() > sharedSeqNo
-                && !index.isRestoredAfter(sharedSeqNo)
-                && findRecovery()
-                        .filter(recovery -> recovery.exportSeqNo() > 0 && index.id() <= recovery.endSeqNo())
-                        .isPresent();
+    private EarlierRecovery getEarlierRecovery() {
+        return new EarlierRecovery(homeCatalog == null ? null : homeCatalog.lastRecovery(), sharedSeqNo);
     }
 
     private boolean isExportedIndex(ServedIndex index) {
-        return index.id() == exported.id() || (wasIndexRecovered() && isRecoveredUnderNewId(index));
+        EarlierRecovery recovery = getEarlierRecovery();
+        return index.id() == exported.id() || (recovery.hasLoadedIndex(exported) && recovery.hasLoadedUnderNewId(index));
     }
 
     /**
@@ -268,18 +249,11 @@ public final class ExportTarget {
                 || homeCatalog.writeHold() != null
                 || createdIndex
                 || index == null
-                || (!hasOptions && findRecovery().isEmpty())) {
+                || (!hasOptions && getEarlierRecovery().recovery() == null)) {
             return null;
         }
         try {
-            Optional<CompletedRecovery.Directories> recorded = findRecovery().map(CompletedRecovery::directories);
-            MergeBase base = new MergeBase(
-                    backupOpener.apply(
-                            selectDirectory(backupDirectory, recorded.map(CompletedRecovery.Directories::backup))),
-                    selectDirectory(exportDirectory, recorded.map(CompletedRecovery.Directories::exports)),
-                    header,
-                    sharedSeqNo,
-                    findRecovery().map(CompletedRecovery::exportSeqNo).orElse(0L));
+            MergeBase base = getEarlierRecovery().openMergeBase(backupDirectory, exportDirectory, backupOpener, header);
             return new ConflictMerger(
                     gateway,
                     index.name(),
@@ -302,17 +276,6 @@ public final class ExportTarget {
         return Optional.ofNullable(mergeFailure)
                 .map(reason -> "no row was merged with a later write, because " + reason
                         + "; to merge them, load again with --backup and --exports");
-    }
-
-    private static Path selectDirectory(@Nullable Path option, Optional<String> recorded) throws IOException {
-        Path directory = Optional.ofNullable(option)
-                .or(() -> recorded.map(Path::of))
-                .orElseThrow(() ->
-                        new IOException("home knows neither the backup's directory nor that of the loaded exports"));
-        if (!Files.isDirectory(directory)) {
-            throw new IOException(directory + " is not a directory");
-        }
-        return directory;
     }
 
     public String getIndexName() {
@@ -339,7 +302,7 @@ public final class ExportTarget {
         return index.id() <= sharedSeqNo
                 ? index.id() != exported.id()
                 : (index.isRestoredAfter(sharedSeqNo) && index.id() < exported.id())
-                        || (isRecoveredUnderNewId(index) && !wasIndexRecovered());
+                        || (getEarlierRecovery().hasLoadedUnderNewId(index) && !getEarlierRecovery().hasLoadedIndex(exported));
     }
 
     /** Without a write hold, the operator has declined these changes, and clients may depend on home's state. */
@@ -376,7 +339,7 @@ public final class ExportTarget {
                         .filter(deleted -> deleted.index().restoreSeqNo() > sharedSeqNo)
                         .isPresent();
         if (isCopyDeleted
-                || ((exported.id() <= sharedSeqNo || wasIndexRecovered())
+                || ((exported.id() <= sharedSeqNo || getEarlierRecovery().hasLoadedIndex(exported))
                         && (existing == null || !isExportedIndex(existing)))) {
             throw new IOException("index [" + exported.name()
                     + "] was deleted at home after the exported writes, or home has lost its restore;"

@@ -1,5 +1,7 @@
 package dev.tidemark.tools.export;
 
+import java.util.function.Consumer;
+import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.DocumentRecord;
@@ -16,19 +18,27 @@ public final class LogNodeExport {
     private final BackupContents store;
     private final ExportHeader header;
 
-    /** Fails if home has every record of {@code store}, whose last record has the Raft term {@code term}. */
-    public LogNodeExport(RestTarget gateway, BackupContents store, long term, String indexName) throws IOException {
+    /** Fails if home has every record of {@code store}, whose last record has the Raft term {@code term}. {@code log} receives what no export has. */
+    public LogNodeExport(RestTarget gateway, BackupContents store, long term, String indexName, Consumer<String> log) throws IOException {
         this.store = store;
         Catalog catalog = store.readCatalog();
-        long sharedSeqNo = catalog.history()
-                .findCommonSeqNo(
-                        store.getSeqNo(),
-                        new History(IndexExport.fetchHomeHistory(gateway).epochs()));
+        RegionHistory home = IndexExport.fetchHomeHistory(gateway);
+        long sharedSeqNo = catalog.history().findCommonSeqNo(store.getSeqNo(), new History(home.epochs()));
         if (sharedSeqNo == store.getSeqNo()) {
             throw new IOException("home has every record of the log node, through seq_no " + sharedSeqNo);
         }
         List<ServedIndex> indexes =
                 ServedIndex.describeIndexes(catalog, catalog.topology().homeRegion());
+        var recovery = new EarlierRecovery(home.catalog() == null ? null : home.catalog().decodeCatalog().lastRecovery(), sharedSeqNo);
+        List<String> deletedNames = home.indexes().stream()
+                .filter(index -> index.id() <= sharedSeqNo || (index.isRestoredAfter(sharedSeqNo) && recovery.hasLoadedIndex(index)))
+                .filter(index -> catalog.findIndex(index.id()).isEmpty())
+                .map(ServedIndex::name)
+                .toList();
+        if (!deletedNames.isEmpty()) {
+            log.accept("the log node has deleted the indexes " + deletedNames + ", which home has; no file has their last writes."
+                    + " Delete them again, unless the export of a new index replaces them");
+        }
         ServedIndex exported = IndexExport.selectIndex(indexes, indexName, "the log node");
         header = new ExportHeader(
                 ExportHeader.FORMAT_VERSION,
