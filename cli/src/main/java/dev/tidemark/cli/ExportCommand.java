@@ -113,7 +113,8 @@ final class ExportCommand implements Callable<Integer> {
         try (var _ = DataDirectory.lockDirectory(dataDirectory);
                 LogNodeContents contents =
                         LogNodeContents.openDirectory(logDirectory, defect -> reportDefect(defect, messages))) {
-            LogNodeExport export = new LogNodeExport(target, contents, contents.getTerm(), indexName, messages::println);
+            LogNodeExport export =
+                    new LogNodeExport(target, contents, contents.getTerm(), indexName, messages::println);
             writeFile(outputFile, export::writeRows, messages);
         }
     }

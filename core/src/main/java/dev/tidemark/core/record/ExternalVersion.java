@@ -17,7 +17,9 @@ public record ExternalVersion(long value, Origin origin) {
     public enum Origin {
         LAST_WRITE,
         EARLIER_PUT,
-        EARLIER_DELETE
+        EARLIER_DELETE,
+        /** A restore has lost the delete of this tombstone, which may have had a higher version. From cluster version 0.5. */
+        LOST_DELETE
     }
 
     /** With {@code _version} as the value, this also describes all data from before cluster version 0.4. */
@@ -43,6 +45,7 @@ public record ExternalVersion(long value, Origin origin) {
                 return new ExternalVersion(Long.parseLong(text, 0, text.length() - suffix.length(), 10), origin);
             }
         }
-        throw new IllegalArgumentException("expected [N:last_write], [N:earlier_put] or [N:earlier_delete]");
+        throw new IllegalArgumentException(
+                "expected [N:last_write], [N:earlier_put], [N:earlier_delete] or [N:lost_delete]");
     }
 }

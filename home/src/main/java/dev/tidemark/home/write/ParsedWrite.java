@@ -152,6 +152,7 @@ public final class ParsedWrite {
         if (current.kind() == Kind.DELETED && !condition.allowRecreate() && !mayRecreate(current)) {
             return resolveFinalDelete(current);
         }
+        checkLostDelete(current);
         if (current.kind() == Kind.LIVE && operation.type() == WriteOperation.Type.CREATE) {
             throw createConflict("document already exists (current version [" + current.version() + "])");
         }
@@ -185,6 +186,7 @@ public final class ParsedWrite {
             if (current.kind() == Kind.DELETED && !mayRecreate(current)) {
                 return resolveFinalDelete(current);
             }
+            checkLostDelete(current);
             byte[] source = body.scriptedUpsert()
                     ? index.applyEdit(body.edit(), operation.body(), body.upsert(), checks)
                             .source()
@@ -256,6 +258,23 @@ public final class ParsedWrite {
         DeletedIdPolicy policy = index.getDeletedIdPolicy();
         return (isExplicitRecreation() ? policy.explicitRecreate() : policy.implicitRecreate())
                 && !lacksRequiredVersion(tombstone);
+    }
+
+    /** Such a write may be a relisting, so {@code skip_writes_to_deleted} must not drop it either. */
+    private void checkLostDelete(DocumentState current) {
+        ExternalVersion stored = current.externalVersion();
+        if (stored.origin() == ExternalVersion.Origin.LOST_DELETE
+                && !condition.allowRecreate()
+                && (condition.version() != null || stored.value() > 0)) {
+            throw new ApiException(
+                    410,
+                    "document_deleted_exception",
+                    "[" + key.id()
+                            + "]: the document was deleted, and a restore has lost the external version of that delete;"
+                            + " to start the id again, first delete it with an external version above ["
+                            + stored.value()
+                            + "] and below that of the new document");
+        }
     }
 
     private boolean lacksRequiredVersion(DocumentState tombstone) {

@@ -56,11 +56,20 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
         long nextVersion = current.version() == Long.MAX_VALUE ? Long.MAX_VALUE : current.version() + 1;
         boolean live = current.kind() == Kind.LIVE;
         boolean lastWriteHadVersion = stored.origin() == Origin.LAST_WRITE;
+        ExternalVersion exported = condition.exportedExternalVersion();
+        if (exported != null && exported.origin() == Origin.LOST_DELETE) {
+            Origin origin = catalog.supports(ClusterVersion.V0_5) ? Origin.LOST_DELETE : Origin.EARLIER_DELETE;
+            return new Accepted(
+                    Math.max(Objects.requireNonNull(version), nextVersion),
+                    new ExternalVersion(Math.max(stored.value(), exported.value()), origin));
+        }
         if (version == null) {
             if (nextVersion == current.version() && !isDelete) {
                 return new Conflict("current version [" + current.version() + "] cannot be incremented");
             }
-            boolean keepsOrigin = !lastWriteHadVersion || (isDelete && isVersionedTombstone(current));
+            boolean keepsOrigin = stored.origin() == Origin.LOST_DELETE
+                    ? isDelete
+                    : !lastWriteHadVersion || (isDelete && isVersionedTombstone(current));
             Origin earlierOrigin = live ? Origin.EARLIER_PUT : Origin.EARLIER_DELETE;
             return new Accepted(nextVersion, keepsOrigin ? stored : new ExternalVersion(stored.value(), earlierOrigin));
         }
@@ -106,7 +115,7 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
             case EARLIER_PUT -> gte && !isDefaultLoadRow(condition);
             // A repeated delete must not remove the document that has been created since. Until a tombstone refuses
             // replays, that may be one.
-            case EARLIER_DELETE ->
+            case EARLIER_DELETE, LOST_DELETE ->
                 (stored.equals(ExternalVersion.NONE) || !catalog.supports(ClusterVersion.V0_5))
                         && !isDefaultLoadRow(condition);
         };

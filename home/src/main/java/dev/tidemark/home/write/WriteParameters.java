@@ -44,6 +44,11 @@ final class WriteParameters {
                             && exported.value() <= version,
                     "_external_version must be between 0 and version, and needs the version_type external_gte");
         }
+        checkParameter(
+                exported == null
+                        || exported.origin() != ExternalVersion.Origin.LOST_DELETE
+                        || type == WriteOperation.Type.DELETE,
+                "an _external_version with lost_delete needs a delete operation");
         if (external) {
             checkParameter(
                     type != WriteOperation.Type.CREATE,

@@ -41,9 +41,11 @@ record EarlierRecovery(@Nullable CompletedRecovery recovery, long sharedSeqNo) {
             IOFunction<Path, BackupContents> backupOpener,
             ExportHeader later)
             throws IOException {
-        Optional<CompletedRecovery.Directories> recorded = Optional.ofNullable(recovery).map(CompletedRecovery::directories);
+        Optional<CompletedRecovery.Directories> recorded =
+                Optional.ofNullable(recovery).map(CompletedRecovery::directories);
         return new MergeBase(
-                backupOpener.apply(selectDirectory(backupDirectory, recorded.map(CompletedRecovery.Directories::backup), "--backup")),
+                backupOpener.apply(selectDirectory(
+                        backupDirectory, recorded.map(CompletedRecovery.Directories::backup), "--backup")),
                 selectDirectory(exportDirectory, recorded.map(CompletedRecovery.Directories::exports), "--exports"),
                 later,
                 sharedSeqNo,
@@ -54,7 +56,8 @@ record EarlierRecovery(@Nullable CompletedRecovery recovery, long sharedSeqNo) {
         return recovery == null ? 0 : recovery.exportSeqNo();
     }
 
-    private static Path selectDirectory(@Nullable Path given, Optional<String> recorded, String option) throws IOException {
+    private static Path selectDirectory(@Nullable Path given, Optional<String> recorded, String option)
+            throws IOException {
         Path directory = Optional.ofNullable(given)
                 .or(() -> recorded.map(Path::of))
                 .orElseThrow(() -> new IOException("home has recorded no directory for " + option));

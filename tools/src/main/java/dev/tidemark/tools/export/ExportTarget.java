@@ -230,7 +230,8 @@ public final class ExportTarget {
 
     private boolean isExportedIndex(ServedIndex index) {
         EarlierRecovery recovery = getEarlierRecovery();
-        return index.id() == exported.id() || (recovery.hasLoadedIndex(exported) && recovery.hasLoadedUnderNewId(index));
+        return index.id() == exported.id()
+                || (recovery.hasLoadedIndex(exported) && recovery.hasLoadedUnderNewId(index));
     }
 
     /**
@@ -302,7 +303,8 @@ public final class ExportTarget {
         return index.id() <= sharedSeqNo
                 ? index.id() != exported.id()
                 : (index.isRestoredAfter(sharedSeqNo) && index.id() < exported.id())
-                        || (getEarlierRecovery().hasLoadedUnderNewId(index) && !getEarlierRecovery().hasLoadedIndex(exported));
+                        || (getEarlierRecovery().hasLoadedUnderNewId(index)
+                                && !getEarlierRecovery().hasLoadedIndex(exported));
     }
 
     /** Without a write hold, the operator has declined these changes, and clients may depend on home's state. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.LostHistories;
 import dev.tidemark.core.record.DocumentRecord;
@@ -58,6 +59,8 @@ public final class IndexExport {
     private final ExportHeader header;
     private final long sharedBackupSeqNo;
     private final boolean backupHasIndex;
+    /** Whether every gateway can parse {@link ExternalVersion.Origin#LOST_DELETE}. */
+    private final boolean marksLostDeletes;
     /** The position through which home or the backup has the tombstones of the region's history. */
     private final long knownTombstonesSeqNo;
 
@@ -115,6 +118,7 @@ public final class IndexExport {
             baseIndex = past.id() == index.id() ? past : baseIndex;
         }
         Catalog catalog = survivor.findCatalog();
+        marksLostDeletes = catalog != null && catalog.supports(ClusterVersion.V0_5);
         header = new ExportHeader(
                 ExportHeader.FORMAT_VERSION,
                 afterSeqNo,
@@ -397,6 +401,13 @@ public final class IndexExport {
                 }
                 if (record instanceof DocumentRecord.Delete) {
                     output.writeRecord(record);
+                } else if (marksLostDeletes) {
+                    output.writeRecord(new DocumentRecord.Delete(
+                            0,
+                            record.indexId(),
+                            record.id(),
+                            0,
+                            new ExternalVersion(0, ExternalVersion.Origin.LOST_DELETE)));
                 } else {
                     output.writeRow(Json.MAPPER
                             .createObjectNode()

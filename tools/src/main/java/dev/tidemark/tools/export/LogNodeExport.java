@@ -1,17 +1,17 @@
 package dev.tidemark.tools.export;
 
-import java.util.function.Consumer;
-import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.protocol.history.BackupContents;
+import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Writes the changes of one index that the store of a fenced log node holds beyond the history that it shares with home. Not thread-safe. */
 public final class LogNodeExport {
@@ -19,7 +19,8 @@ public final class LogNodeExport {
     private final ExportHeader header;
 
     /** Fails if home has every record of {@code store}, whose last record has the Raft term {@code term}. {@code log} receives what no export has. */
-    public LogNodeExport(RestTarget gateway, BackupContents store, long term, String indexName, Consumer<String> log) throws IOException {
+    public LogNodeExport(RestTarget gateway, BackupContents store, long term, String indexName, Consumer<String> log)
+            throws IOException {
         this.store = store;
         Catalog catalog = store.readCatalog();
         RegionHistory home = IndexExport.fetchHomeHistory(gateway);
@@ -29,14 +30,17 @@ public final class LogNodeExport {
         }
         List<ServedIndex> indexes =
                 ServedIndex.describeIndexes(catalog, catalog.topology().homeRegion());
-        var recovery = new EarlierRecovery(home.catalog() == null ? null : home.catalog().decodeCatalog().lastRecovery(), sharedSeqNo);
+        var recovery = new EarlierRecovery(
+                home.catalog() == null ? null : home.catalog().decodeCatalog().lastRecovery(), sharedSeqNo);
         List<String> deletedNames = home.indexes().stream()
-                .filter(index -> index.id() <= sharedSeqNo || (index.isRestoredAfter(sharedSeqNo) && recovery.hasLoadedIndex(index)))
+                .filter(index -> index.id() <= sharedSeqNo
+                        || (index.isRestoredAfter(sharedSeqNo) && recovery.hasLoadedIndex(index)))
                 .filter(index -> catalog.findIndex(index.id()).isEmpty())
                 .map(ServedIndex::name)
                 .toList();
         if (!deletedNames.isEmpty()) {
-            log.accept("the log node has deleted the indexes " + deletedNames + ", which home has; no file has their last writes."
+            log.accept("the log node has deleted the indexes " + deletedNames
+                    + ", which home has; no file has their last writes."
                     + " Delete them again, unless the export of a new index replaces them");
         }
         ServedIndex exported = IndexExport.selectIndex(indexes, indexName, "the log node");
