@@ -14,7 +14,7 @@
 | Both created the id. | Named, unless the sources are equal. |
 | One is a delete. | The delete wins without `allow_recreate`. Otherwise it is named. |
 
-**A repeated load.** After the merge, a client may set `sold` back to `open`. That equals the base, so a second load would merge `sold` again. The first load therefore writes home's position to `index-N.merge-start` beside the exports. A later one merges into no document that was written after it, and names what differs.
+**A repeated load.** After the merge, a client may set `sold` back to `open`. That equals the base, so a second load would merge `sold` again. Home therefore records where the first load began (`lateLoadSeqNo`). A later one merges into no document that was written after it, and names what differs. A file beside the exports held that position at first. An independent model tester showed that a first load without those directories left no trace, and that the load which it advised then undid a client's write.
 
 | other source of the base | why not |
 | --- | --- |

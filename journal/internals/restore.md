@@ -149,6 +149,7 @@ is no member after the re-seed, and its gateway may answer 503: add it again wit
 | `POST /_history/catalog/_recover`, `POST /_history/catalog/_compare` | For `recover` and `load`, with a `CatalogTransition`: repeats the lost changes of the catalog; names those that home lacks |
 | `GET /_history/changes?index_id=N&after=N&cursor=N` | For `load`: the earliest write or delete after a position, in the next part of the index |
 | `POST /_history/documents?index_id=N` | For `load`: the stored documents and tombstones of up to 16 `ids` |
+| `POST /_history/_late_load?index_id=N&after=N` | For `load` after the hold: records its start, unless one has begun after that position |
 | `DELETE /{index}?if_max_seq_no=N`, `POST /_aliases?if_max_seq_no=N` | For `load`: 409 if an index that is deleted, or loses an alias, may have a write above N that is no row of an export |
 | `"_external_version": "10:earlier_put"` in a bulk action | For `load`, with `external_gte`: the row's [last external version](../../docs/writes.md#external-versions). `version` is then its `_version`. |
 | `"allow_recreate": true` in a bulk action | For `load`: the item may start a deleted id again, whatever the index's setting. With `if_max_seq_no`, it passes the write hold. It needs the role `admin`. |

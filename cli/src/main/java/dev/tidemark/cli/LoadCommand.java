@@ -288,9 +288,7 @@ final class LoadCommand implements Callable<Integer> {
         if (export == null) {
             refreshIndex(target);
         } else {
-            if (totals.get().rejectedCount() > 0) {
-                export.findMergeAdvice().ifPresent(display::printMessage);
-            }
+            export.findMergeAdvice(totals.get().rejectedCount() > 0).ifPresent(display::printMessage);
             export.refreshIndex();
             export.finishIndex();
             if (reportsLoad && totals.get().rejectedCount() == 0) {

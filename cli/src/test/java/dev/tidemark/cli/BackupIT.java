@@ -301,7 +301,7 @@ class BackupIT {
         cluster.execute(HOME, "PUT", "/stock/_doc/sold", "{}");
         cluster.execute(HOME, "PUT", "/obsolete/_doc/sold", "{}");
         cluster.createIndex("listings", "{\"mappings\": {\"_source\": {\"excludes\": \"cost\"}}}");
-        for (String id : List.of("saved", "edited", "counted", "repriced")) {
+        for (String id : List.of("saved", "edited", "counted", "repriced", "reverted")) {
             cluster.execute(HOME, "PUT", "/listings/_doc/" + id, "{\"price\":1,\"views\":0,\"cost\":1}");
         }
         Path backup = processes.getDirectory().resolve("recovered-backup");
@@ -356,18 +356,27 @@ class BackupIT {
                 row.formatted("saved", 2, "{'price':3,'views':0,'cost':1}"),
                 row.formatted("edited", 3, "{'price':1,'views':0,'cost':1}"),
                 row.formatted("counted", 2, "{'price':1,'views':1,'cost':1}"),
-                row.formatted("repriced", 2, "{'price':4,'views':0,'cost':2}"));
-
+                row.formatted("repriced", 2, "{'price':4,'views':0,'cost':2}"),
+                row.formatted("reverted", 2, "{'price':6,'views':0,'cost':1}"));
+        Path backup = processes.getDirectory().resolve("recovered-backup");
+        Path movedBackup = Files.move(backup, backup.resolveSibling("moved-backup"));
         assertThat(runCommand(1, "load", "--url", getUrl(), "--index=listings", lateFile))
+                .contains("3 rejected", "load again with --backup");
+        cluster.execute(HOME, "POST", "/listings/_update/reverted", "{\"doc\": {\"price\": 1}}");
+
+        assertThat(runCommand(1, "load", "--url", getUrl(), "--index=listings", "--backup", movedBackup, lateFile))
                 .contains(
                         "line 4 rejected: document [counted] got the same numbers in [views]",
                         "line 5 rejected: document [repriced] got the row's other changes, but has other values of [price]",
+                        "line 6 rejected: document [reverted] has other values of [price] at home",
                         "2 saved",
-                        "2 rejected");
+                        "3 rejected");
+        Files.move(movedBackup, backup);
         Map<String, String> expected = new TreeMap<>(Map.of(
                 "saved", "{'price':3,'views':1,'cost':1}",
                 "edited", "{'price':1,'views':1,'cost':1}",
                 "counted", "{'price':1,'views':1,'cost':1}",
+                "reverted", "{'price':1,'views':0,'cost':1}",
                 "repriced", "{'price':5,'views':0,'cost':2}"));
         assertThat(readSources("listings")).isEqualTo(expected);
 

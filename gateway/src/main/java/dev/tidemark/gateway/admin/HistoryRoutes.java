@@ -30,6 +30,7 @@ import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.history.StoredDocuments;
 import dev.tidemark.protocol.home.CompareCatalogRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.RecordLateLoadRequest;
 import dev.tidemark.protocol.home.RecoverCatalogRequest;
 import dev.tidemark.protocol.home.RefreshRequest;
 import dev.tidemark.transport.Address;
@@ -63,6 +64,7 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                         this::scanChanges),
                 Route.of("POST /_history/documents", Access.ADMIN, Set.of("index_id"), this::readDocuments)
                         .withBody(),
+                Route.of("POST /_history/_late_load", Access.ADMIN, Set.of("index_id", "after"), this::recordLateLoad),
                 Route.of("GET /_history/{node}/indexes", Access.ADMIN, Set.of("at"), this::describePastIndexes),
                 Route.of(
                         "GET /_history/{node}/deletes",
@@ -92,6 +94,15 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
     private CompletableFuture<RestResponse> compareCatalog(RestRequest request) {
         return home.callIdempotent(request, new CompareCatalogRequest(parseTransition(request)))
                 .thenApply(result -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(result)));
+    }
+
+    private CompletableFuture<RestResponse> recordLateLoad(RestRequest request) {
+        var change = new RecordLateLoadRequest(
+                request.getParameter("index_id", Long::parseLong, 0L),
+                request.getParameter("after", Long::parseLong, 0L));
+        return home.callOnce(request, change)
+                .thenApply(_ ->
+                        RestResponse.ofJson(200, Json.MAPPER.createObjectNode().put("acknowledged", true)));
     }
 
     /** Compiles each layout, because every node would fail on one that home had stored. */

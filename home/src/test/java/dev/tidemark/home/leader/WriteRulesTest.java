@@ -347,7 +347,7 @@ class WriteRulesTest {
             case LAST_WRITE -> 0;
             case EARLIER_PUT -> 1;
             // Below cluster version 0.5, an equal delete passes, as in release 0.4.0.
-            case EARLIER_DELETE ->
+            case EARLIER_DELETE, LOST_DELETE ->
                 last.equals(ExternalVersion.NONE) || !clusterVersion.isAtLeast(ClusterVersion.V0_5) ? 3 : 2;
         };
     }

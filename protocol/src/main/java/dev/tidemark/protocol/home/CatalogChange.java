@@ -14,6 +14,7 @@ public sealed interface CatalogChange
                 DrainNodeRequest,
                 MoveHomeRequest,
                 PurgeIndexRequest,
+                RecordLateLoadRequest,
                 RecordLoadedExportRequest,
                 RecoverCatalogRequest,
                 ReleaseWriteHoldRequest,

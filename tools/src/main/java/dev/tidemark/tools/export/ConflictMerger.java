@@ -50,7 +50,7 @@ public final class ConflictMerger {
     private final LongAdder rejectedCount = new LongAdder();
     private long batchBytes;
 
-    /** {@code earlierLoadSeqNo} is the result of {@link MergeBase#recordLoadStart}. */
+    /** {@code earlierLoadSeqNo} is the start of the first such load, or {@link Long#MAX_VALUE} if this is the first. */
     ConflictMerger(
             RestTarget gateway,
             String indexName,

@@ -52,7 +52,7 @@ record EarlierRecovery(@Nullable CompletedRecovery recovery, long sharedSeqNo) {
                 getExportSeqNo());
     }
 
-    private long getExportSeqNo() {
+    long getExportSeqNo() {
         return recovery == null ? 0 : recovery.exportSeqNo();
     }
 

@@ -244,37 +244,59 @@ public final class ExportTarget {
             IOFunction<Path, BackupContents> backupOpener,
             Consumer<Row.Rejected> rejectionConsumer)
             throws IOException {
-        boolean hasOptions = backupDirectory != null || exportDirectory != null;
-        ServedIndex index = findHomeIndex().orElse(null);
-        if (homeCatalog == null
-                || homeCatalog.writeHold() != null
-                || createdIndex
-                || index == null
-                || (!hasOptions && getEarlierRecovery().recovery() == null)) {
+        if (createdIndex) {
             return null;
         }
+        boolean hasOptions = backupDirectory != null || exportDirectory != null;
+        ServedIndex index = findHomeIndex().orElse(null);
+        if (index == null
+                || homeCatalog == null
+                || homeCatalog.writeHold() != null
+                || !(homeCatalog.supports(ClusterVersion.V0_5) || homeCatalog.lastRecovery() != null)) {
+            return null;
+        }
+        MergeBase base = null;
         try {
-            MergeBase base = getEarlierRecovery().openMergeBase(backupDirectory, exportDirectory, backupOpener, header);
-            return new ConflictMerger(
-                    gateway,
-                    index.name(),
-                    index.id(),
-                    base,
-                    base.recordLoadStart(homeSeqNo),
-                    areDeletesFinal(),
-                    rejectionConsumer);
+            if (hasOptions || getEarlierRecovery().recovery() != null) {
+                base = getEarlierRecovery().openMergeBase(backupDirectory, exportDirectory, backupOpener, header);
+            }
         } catch (IOException e) {
             if (hasOptions) {
                 throw e;
             }
             mergeFailure = e.getMessage();
-            return null;
         }
+        long earlierLoadSeqNo = recordLateLoad(index);
+        return base == null
+                ? null
+                : new ConflictMerger(
+                        gateway,
+                        index.name(),
+                        index.id(),
+                        base,
+                        earlierLoadSeqNo,
+                        areDeletesFinal(),
+                        rejectionConsumer);
     }
 
-    /** Returns how to merge the rows that were rejected because {@link #createMerger} lacked its files. */
-    public Optional<String> findMergeAdvice() {
+    /** Returns where an earlier load of later rows began, or {@link Long#MAX_VALUE}. That load may have lacked the files for a merge. */
+    private long recordLateLoad(ServedIndex index) throws IOException {
+        long seqNo = homeChangesByIndexId
+                .getOrDefault(index.id(), ChangePositions.NONE)
+                .lateLoadSeqNo();
+        if (seqNo > sharedSeqNo) {
+            return seqNo;
+        }
+        if (header.watermark() > getEarlierRecovery().getExportSeqNo()) {
+            sendIdempotent("POST", "/_history/_late_load?index_id=" + index.id() + "&after=" + sharedSeqNo, "");
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns how to merge the rows if {@link #createMerger} lacked its files. Only a merge tells two equal increments from one. */
+    public Optional<String> findMergeAdvice(boolean hasRejectedRows) {
         return Optional.ofNullable(mergeFailure)
+                .filter(_ -> hasRejectedRows || header.fromLogNode())
                 .map(reason -> "no row was merged with a later write, because " + reason
                         + "; to merge them, load again with --backup and --exports");
     }

@@ -3,7 +3,6 @@ package dev.tidemark.tools.export;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.protocol.history.BackupContents;
 import dev.tidemark.tools.load.DocumentReader;
 import dev.tidemark.tools.load.DocumentReader.Document;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The documents of one index as both homes last had them: those of the backup, overlaid with the export that the new home has loaded. */
@@ -31,7 +29,6 @@ final class MergeBase {
             ("{\"" + ExportHeader.PROPERTY_NAME + "\"").getBytes(StandardCharsets.UTF_8);
 
     private final BackupContents backup;
-    private final Path exportDirectory;
     private final ExportHeader later;
     private @Nullable Path exportFile;
     private long seqNo;
@@ -45,7 +42,6 @@ final class MergeBase {
     MergeBase(BackupContents backup, Path exportDirectory, ExportHeader later, long sharedSeqNo, long exportSeqNo)
             throws IOException {
         this.backup = backup;
-        this.exportDirectory = exportDirectory;
         this.later = later;
         History history = new History(later.epochs());
         if (backup.getSeqNo() != sharedSeqNo
@@ -89,25 +85,6 @@ final class MergeBase {
             return Optional.of(Json.MAPPER.treeToValue(
                     Json.MAPPER.readTree(lines.readLine()).get(ExportHeader.PROPERTY_NAME), ExportHeader.class));
         }
-    }
-
-    /**
-     * Returns home's position at the start of the first load of later rows, which a file beside the exports records. If this load is the first,
-     * it records {@code homeSeqNo}, and returns {@link Long#MAX_VALUE}.
-     */
-    long recordLoadStart(long homeSeqNo) throws IOException {
-        Path file = exportDirectory.resolve("index-" + later.index().id() + ".merge-start");
-        if (Files.exists(file)) {
-            return Json.MAPPER.readValue(file, Long.class);
-        }
-        if (later.watermark() > seqNo) {
-            Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
-            Files.writeString(partialFile, homeSeqNo + "\n");
-            IOUtils.fsync(partialFile, false);
-            Files.move(partialFile, file);
-            FileDisk.syncDirectory(exportDirectory);
-        }
-        return Long.MAX_VALUE;
     }
 
     /** Returns the state of each of {@code ids} that had one. It reads the whole export. */
