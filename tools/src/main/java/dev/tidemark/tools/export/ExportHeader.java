@@ -9,11 +9,11 @@ import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.home.ExportCoverage;
+import dev.tidemark.tools.load.ExportChecksum;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The first line of an export, whose rows are the changes of {@code index} after {@code afterSeqNo} through {@code
@@ -56,21 +56,7 @@ public record ExportHeader(
         @JsonSetter(nulls = Nulls.AS_EMPTY) long gapSeqNo,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long lastMissingSeqNo,
         @Nullable UnexportedChanges unexportedChanges) {
-    /** The only property of the line. */
-    public static final String PROPERTY_NAME = "_export";
-
-    /** Version 2 ends with an {@link ExportChecksum}. */
-    static final int FORMAT_VERSION = 2;
-
-    /** Returns whether the file with this first line must end with an {@link ExportChecksum}. Fails if this build cannot read it. */
-    public static boolean requiresChecksum(JsonNode headerJson) throws IOException {
-        int version = headerJson.path("formatVersion").asInt(0);
-        if (version < 1 || version > FORMAT_VERSION) {
-            throw new IOException("the export has the format version [" + headerJson.path("formatVersion")
-                    + "]; this build reads 1 to " + FORMAT_VERSION);
-        }
-        return version > 1;
-    }
+    static final int FORMAT_VERSION = ExportChecksum.FORMAT_VERSION;
 
     ExportCoverage createCoverage(boolean allowsMissingWrites) {
         Map<String, List<String>> relaysByRegion =

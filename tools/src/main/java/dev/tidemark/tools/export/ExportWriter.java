@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
+import dev.tidemark.tools.load.ExportChecksum;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.Map;
@@ -22,7 +23,7 @@ final class ExportWriter {
     ExportWriter(Writer output, ExportHeader header) throws IOException {
         this.output = output;
         this.header = header;
-        writeLine(Map.of(ExportHeader.PROPERTY_NAME, header));
+        writeLine(Map.of(ExportChecksum.HEADER_PROPERTY_NAME, header));
     }
 
     void writeRecord(DocumentRecord record) throws IOException {

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.history.BackupContents;
 import dev.tidemark.tools.load.DocumentReader;
 import dev.tidemark.tools.load.DocumentReader.Document;
 import dev.tidemark.tools.load.DocumentUpload;
+import dev.tidemark.tools.load.ExportChecksum;
 import dev.tidemark.tools.load.InputFile;
 import dev.tidemark.tools.load.InputOptions;
 import java.io.BufferedReader;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The documents of one index as both homes last had them: those of the backup, overlaid with the export that the new home has loaded. */
 final class MergeBase {
     private static final byte[] HEADER_PREFIX =
-            ("{\"" + ExportHeader.PROPERTY_NAME + "\"").getBytes(StandardCharsets.UTF_8);
+            ("{\"" + ExportChecksum.HEADER_PROPERTY_NAME + "\"").getBytes(StandardCharsets.UTF_8);
 
     private final BackupContents backup;
     private final ExportHeader later;
@@ -83,7 +84,8 @@ final class MergeBase {
         }
         try (BufferedReader lines = Files.newBufferedReader(file)) {
             return Optional.of(Json.MAPPER.treeToValue(
-                    Json.MAPPER.readTree(lines.readLine()).get(ExportHeader.PROPERTY_NAME), ExportHeader.class));
+                    Json.MAPPER.readTree(lines.readLine()).get(ExportChecksum.HEADER_PROPERTY_NAME),
+                    ExportHeader.class));
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.tidemark.tools.load;
 
-import dev.tidemark.tools.export.ExportChecksum;
-import dev.tidemark.tools.export.ExportHeader;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -55,7 +53,7 @@ public final class InputFile implements Closeable {
         try {
             reader = openReader(log);
             sampleRows();
-            if (exportHeader != null && ExportHeader.requiresChecksum(exportHeader)) {
+            if (exportHeader != null && ExportChecksum.requiresChecksum(exportHeader)) {
                 verifyExport();
             }
         } catch (IOException e) {
@@ -132,8 +130,8 @@ public final class InputFile implements Closeable {
             throw new IOException("found no records");
         }
         if (sampledRows.peek() instanceof Row.Parsed first) {
-            if (first.fields().size() == 1 && first.fields().has(ExportHeader.PROPERTY_NAME)) {
-                exportHeader = first.fields().get(ExportHeader.PROPERTY_NAME);
+            if (first.fields().size() == 1 && first.fields().has(ExportChecksum.HEADER_PROPERTY_NAME)) {
+                exportHeader = first.fields().get(ExportChecksum.HEADER_PROPERTY_NAME);
                 sampledRows.remove();
                 return;
             }

@@ -32,6 +32,7 @@ import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.load.ExportChecksum;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
