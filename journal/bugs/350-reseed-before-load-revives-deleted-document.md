@@ -10,7 +10,7 @@
 
 **Rejected.** Refusing the re-seed during a hold: a script that follows the procedure of 0.3.0 would fail, or never re-seed. Re-seeding at the end of every hold: nobody would have confirmed the loss of the regions' data. Requiring a report of a mismatch when the hold ends: a new leader has none, and writes would stay refused.
 
-**Tests.** `BackupIT.holdsWritesUntilEveryExportIsLoaded`, `ReseedPlannerTest`.
+**Tests.** `BackupIT.holdsWritesUntilEveryExportIsLoaded`, `ReseedPlannerTest`, which fails if the re-seed is not deferred.
 
 **Cost.** Writes resume before the backfill instead of after it. So until a region has switched, it stays stale, and `refresh` there gets 504.
 

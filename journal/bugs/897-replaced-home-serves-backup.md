@@ -15,7 +15,7 @@ A region other than home's that already has a point keeps it until the hold ends
 - *503 in every region that follows home.* A hold also begins unattended, when home loses its last records. The regions that were just behind those would stop answering until an operator acts.
 - *Letting home's region keep its point too.* Its relays usually share home's disks, so they return from the same snapshot. The model shows this with `KEEP_HOME_POINT`.
 
-**Tests.** `WriteHoldReadTest`, `CandidateSelectorTest.keepsOnlyTheOwnPointOfARemoteRegionDuringAWriteHold`, `BackupIT.holdsWritesUntilEveryExportIsLoaded`; `models/held_reads.pml`.
+**Tests.** `WriteHoldReadTest`, `CandidateSelectorTest.keepsOnlyTheOwnPointOfARemoteRegionDuringAWriteHold`, `BackupIT.holdsWritesUntilEveryExportIsLoaded`; `models/held_reads.pml`. Each of the first two fails without its rule.
 
 **Cost.** Those regions answer no search during the hold. Through a gateway of a region that keeps its point, each change of the catalog waits for its timeout. No format changes.
 

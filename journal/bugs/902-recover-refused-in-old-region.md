@@ -8,6 +8,6 @@
 
 **Fix.** `recover` first sends a request that only 0.5.0 knows, and otherwise says to upgrade that one gateway. The manual says so too.
 
-**Test.** `RecoverCommandTest`.
+**Test.** `RecoverCommandTest`, which fails without that request's check.
 
 **Cost.** `recover` also refuses a gateway of 0.4.0, which cannot pass on the evidence or the catalog.
