@@ -925,3 +925,8 @@ The expected failure in `PartialUpdateTest` accepts any wrong source, and should
 **Change.** Other fixes shifted the simulation's runs, and seed 139 now cuts the power of an isolated region 58 ms after a relay began to join. That is open bug [954](bugs/954-power-loss-during-replacement-stops-reads.md).
 `ClusterSimulationTest` requires exactly that failure of the seed, and no failure of the other 999. No checker has changed. Seeds 1,001 to 3,000 pass too.
 A second reader could not refute the attribution: the merge and the marker are unchanged since 0.4.0. The joining relay's empty register is inferred, not traced. This seed no longer checks convergence.
+
+## The segment whose derived columns are checked
+
+**Change.** `DerivedFieldsTest.answersAsAPlainIndexDoes` failed once on a loaded machine. It checked the first segment, and a background merge that ends early moves the large segment behind the memory segment, which has no derived columns.
+A pause of 8 s before the view gave that order. The test now checks the largest segment, and passes with that pause too. Its seed, data and searches are unchanged.

@@ -13,6 +13,7 @@ import dev.tidemark.index.view.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -72,10 +73,12 @@ class DerivedFieldsTest {
         }
     }
 
+    /** Checks the largest segment, because a background merge can move it behind the memory segment. */
     private static void assertDerivedColumns(ReplicaFixture replica, ShardView view) {
-        CachedSegment segment = RandomShards.listSegments(List.of(view), replica.cache)
-                .getFirst()
-                .data();
+        CachedSegment segment = RandomShards.listSegments(List.of(view), replica.cache).stream()
+                .map(searchedSegment -> searchedSegment.data())
+                .max(Comparator.comparingInt(CachedSegment::getMaxDoc))
+                .orElseThrow();
         assertThat(DERIVED_NAMES).allMatch(name -> segment.findColumn(name) != null);
     }
 
