@@ -9,6 +9,6 @@
 
 **Fix.** The first counts only members. The second counts one node less during a replacement.
 
-**Tests.** `LeaderConnectivityTest.ignoresAnUnreachableLogNodeThatIsNoMember`; `homelog_home_loss_during_replacement_blocks_move`, whose option `--slow-election` shows the client's part.
+**Tests.** `LeaderConnectivityTest.ignoresAnUnreachableLogNodeThatIsNoMember`, `RoutingHomeClientTest`; `homelog_home_loss_during_replacement_blocks_move`, whose option `--slow-election` shows the client's part.
 
 **Cost.** During a replacement, a region that reaches both the replaced node and its successor, and only one other log node, lets writes time out instead of refusing them after 3 s.

@@ -200,6 +200,10 @@ public final class SimulatedChannel {
         return relays.get(relay).getLinkStatus();
     }
 
+    public boolean isCopyingRetainedLog(String logNode) {
+        return logNodes.get(logNode).isCopyingRetainedLog();
+    }
+
     public int countSubscriptions(String relay) {
         return (int) relayMetrics
                 .get(relay)

@@ -98,7 +98,8 @@ public final class HomeRole implements AutoCloseable {
         context.endpoint().onRequest(ReadinessProbe.class, context.loop(), (_, _) -> {
             boolean recovered = store.isUsable()
                     && findLog().filter(ReplicatedLog::isRecovered).isPresent();
-            return CompletableFuture.completedFuture(new ReadinessProbe.Readiness(recovered, diskProbe.hasFailed()));
+            return CompletableFuture.completedFuture(
+                    new ReadinessProbe.Readiness(recovered, diskProbe.hasFailed(), channel.isCopyingRetainedLog()));
         });
     }
 

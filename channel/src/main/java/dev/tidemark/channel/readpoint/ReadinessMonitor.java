@@ -21,6 +21,7 @@ final class ReadinessMonitor {
     private final RoleContext context;
     private final Set<Address> recoveredRoles = new HashSet<>();
     private final Set<Address> failedDiskRoles = new HashSet<>();
+    private final Set<Address> copyingRoles = new HashSet<>();
 
     ReadinessMonitor(RoleContext context) {
         this.context = context;
@@ -33,18 +34,28 @@ final class ReadinessMonitor {
                         .call(address, Lane.CONTROL, new ReadinessProbe(requiredSeqNo), PROBE_TIMEOUT)
                         .whenCompleteAsync(
                                 (readiness, failure) -> {
-                                    if (failure == null && readiness.recovered()) {
-                                        recoveredRoles.add(address);
-                                    } else {
-                                        recoveredRoles.remove(address);
-                                    }
-                                    if (failure == null && readiness.diskFailed()) {
-                                        failedDiskRoles.add(address);
-                                    } else if (failure == null) {
-                                        failedDiskRoles.remove(address);
+                                    updateSet(recoveredRoles, address, failure == null && readiness.recovered());
+                                    updateSet(copyingRoles, address, failure == null && readiness.copiesRetainedLog());
+                                    if (failure == null) {
+                                        updateSet(failedDiskRoles, address, readiness.diskFailed());
                                     }
                                 },
                                 context.loop()));
+    }
+
+    private static void updateSet(Set<Address> roles, Address address, boolean isIncluded) {
+        if (isIncluded) {
+            roles.add(address);
+        } else {
+            roles.remove(address);
+        }
+    }
+
+    /** Returns the log nodes that still copy the retained log. */
+    List<String> listCopyingLogNodes() {
+        return context.getTopology().listNodes(context.node().region(), Role.LOG).stream()
+                .filter(node -> copyingRoles.contains(new Address(node, Role.LOG)))
+                .toList();
     }
 
     List<String> listUnavailableNodes(Predicate<String> isWorkingIndexNode) {

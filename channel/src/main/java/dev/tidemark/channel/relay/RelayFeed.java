@@ -79,7 +79,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         subscriber = new Subscriber(context);
         slowPeerDetector = new SlowPeerDetector(context, log);
         selector = new ParentSelector(context, log, subscriber, observer, slowPeerDetector);
-        repair = new HoleRepair(log, subscriber);
+        repair = new HoleRepair(context, log, subscriber);
         retainedLogCopy = new RetainedLogCopy(context, log, repair);
         forwarder = new BackfillForwarder(context, this);
         ProxiedBackfillRequest.registerHandler(context);

@@ -24,6 +24,7 @@ import dev.tidemark.transport.RoleContext;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ public final class HomeChannel implements AutoCloseable {
     private final long recoveredSeqNo;
     private volatile @Nullable String historyConflict;
     private volatile boolean leader;
+    private volatile boolean copyingRetainedLog;
 
     /** The last position that was recovered, appended or reset to; 0 for an empty log. */
     private long headSeqNo;
@@ -75,7 +77,7 @@ public final class HomeChannel implements AutoCloseable {
                         .withLogRegion(context.node().region())
                         .withSlowPeers(listSlowNodes()));
         subscriber = new Subscriber(context);
-        repair = new HoleRepair(log, subscriber);
+        repair = new HoleRepair(context, log, subscriber);
         retainedLogCopy = new RetainedLogCopy(context, log, repair);
         PacedBackfillRequest.registerSource(context);
         timers = List.of(
@@ -139,6 +141,11 @@ public final class HomeChannel implements AutoCloseable {
         return Optional.ofNullable(historyConflict);
     }
 
+    /** See {@link RetainedLogCopy#isCopying}. */
+    public boolean isCopyingRetainedLog() {
+        return copyingRetainedLog;
+    }
+
     /** Completes once everything appended so far is durable. */
     public CompletableFuture<Void> syncLog() {
         return CompletableFuture.supplyAsync(log::sync, context.loop()).thenCompose(Function.identity());
@@ -189,12 +196,13 @@ public final class HomeChannel implements AutoCloseable {
     }
 
     private void repairHoles() {
-        List<Subscriber.Source> peers = subscriber.listLiveSources(listPeerNodes(), Role.LOG);
+        List<Subscriber.Source> peers = subscriber.listLiveSources(listPeerNodes(), Role.LOG).stream()
+                .sorted(Comparator.comparing(
+                        peer -> !context.isInRegion(peer.address().node())))
+                .toList();
         repair.startRepair(peers);
-        // The copy is not paced, so it must not share a WAN link with the live stream.
-        retainedLogCopy.copyNextSegment(peers.stream()
-                .filter(peer -> context.isInRegion(peer.address().node()))
-                .toList());
+        retainedLogCopy.copyNextSegment(peers);
+        copyingRetainedLog = retainedLogCopy.isCopying();
     }
 
     private static boolean isFirstOfHistory(Batch batch) {

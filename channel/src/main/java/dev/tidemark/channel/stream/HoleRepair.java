@@ -5,6 +5,7 @@ import dev.tidemark.channel.log.SeqNoRange;
 import dev.tidemark.channel.stream.StreamMessages.EndReason;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.transport.Address;
+import dev.tidemark.transport.RoleContext;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -15,12 +16,19 @@ public final class HoleRepair implements InboundStream.Sink {
     private static final Logger LOG = LoggerFactory.getLogger(HoleRepair.class);
     private static final long WINDOW_BYTES = 8 << 20;
 
+    /** Limits a copy of the retained log to this much per round trip, and so the queue that it adds before a WAN link's live records. */
+    private static final long WAN_COPY_WINDOW_BYTES = 256 << 10;
+
+    private final RoleContext context;
     private final SegmentLog log;
     private final Subscriber subscriber;
     private long holeEndSeqNo;
+    private long windowBytes = WINDOW_BYTES;
+    private long copyEndSeqNo;
     private boolean repairing;
 
-    public HoleRepair(SegmentLog log, Subscriber subscriber) {
+    public HoleRepair(RoleContext context, SegmentLog log, Subscriber subscriber) {
+        this.context = context;
         this.log = log;
         this.subscriber = subscriber;
     }
@@ -42,9 +50,17 @@ public final class HoleRepair implements InboundStream.Sink {
                 Address address = source.get().address();
                 LOG.info("repairing seqNo {} to {} from node {}", afterSeqNo + 1, holeEndSeqNo, address.node());
                 repairing = true;
+                windowBytes = holeEndSeqNo == copyEndSeqNo && !context.isInRegion(address.node())
+                        ? WAN_COPY_WINDOW_BYTES
+                        : WINDOW_BYTES;
                 subscriber.openStream(address, afterSeqNo, log.getHistory(), null, this);
             }
         }
+    }
+
+    /** Marks the hole that ends at {@code endSeqNo} as a part of a {@link RetainedLogCopy}, for which no subscriber waits. */
+    void markCopyHole(long endSeqNo) {
+        copyEndSeqNo = endSeqNo;
     }
 
     boolean isRepairing() {
@@ -53,7 +69,7 @@ public final class HoleRepair implements InboundStream.Sink {
 
     @Override
     public long getAvailableBytes() {
-        return WINDOW_BYTES - log.getUnsyncedBytes();
+        return Math.min(windowBytes, WINDOW_BYTES - log.getUnsyncedBytes());
     }
 
     @Override

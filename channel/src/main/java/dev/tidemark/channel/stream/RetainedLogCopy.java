@@ -59,6 +59,7 @@ public final class RetainedLogCopy {
                 && log.getCheckpoint().catalog().supports(ClusterVersion.V0_5);
         if (copying) {
             waiting = true;
+            repair.markCopyHole(firstSeqNo);
             context.endpoint()
                     .call(source.get().address(), Lane.CONTROL, new SegmentStartRequest(firstSeqNo), CALL_TIMEOUT)
                     .whenComplete((start, _) -> context.loop().execute(() -> createSegment(start)));

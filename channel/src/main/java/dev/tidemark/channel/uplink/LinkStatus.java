@@ -2,6 +2,7 @@ package dev.tidemark.channel.uplink;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyMismatch whether the parent's history conflicts with this relay's
  * @param reseeding whether a re-seed that the read point has yet to pass resolves that mismatch
  * @param syncedSeqNo the end of the received prefix that is durable, which the read point waits for
- * @param copyingRelays the voting relays that still copy the retained log from a peer; release 0.4.0 omits it
+ * @param copyingRelays the voting relays, and in a region's status also its log nodes, that still copy the retained log from a peer; release 0.4.0 omits it
  */
 public record LinkStatus(
         @Nullable String parentNode,
@@ -61,6 +62,21 @@ public record LinkStatus(
     /** Returns whether the relay has another history than home, and no re-seed is replacing it. */
     public boolean needsReseed() {
         return historyMismatch && !reseeding;
+    }
+
+    public LinkStatus addCopyingNodes(List<String> nodes) {
+        return new LinkStatus(
+                parentNode,
+                parentRegion,
+                routeToHome,
+                receivedSeqNo,
+                liveWanBytes,
+                bulkWanBytes,
+                gapCount,
+                historyMismatch,
+                reseeding,
+                syncedSeqNo,
+                Stream.concat(copyingRelays.stream(), nodes.stream()).distinct().toList());
     }
 
     public LinkStatus withHistoryMismatch(boolean conflicting, boolean superseded) {

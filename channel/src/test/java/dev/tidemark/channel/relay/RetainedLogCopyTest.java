@@ -1,7 +1,6 @@
 package dev.tidemark.channel.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.CheckedShard;
 import dev.tidemark.channel.SimulatedChannel;
@@ -47,7 +46,6 @@ class RetainedLogCopyTest {
         assertThat(RELAYS).allMatch(relay -> channel.getLink(relay).gapCount() == 0);
     }
 
-    /** An expected failure: a log node copies only from its own region. Once it passes, keep only the inner assertion. */
     @Test
     void logNodesInSeparateRegionsKeepTheirRetainedLog() {
         SimulatedChannel distributed = new SimulatedChannel(
@@ -55,9 +53,24 @@ class RetainedLogCopyTest {
                 .startNodes();
         replaceLogDisksDuringAPartition(distributed);
 
-        assertThatThrownBy(() -> assertThat(RELAYS)
-                        .allMatch(relay -> distributed.getLink(relay).gapCount() == 0))
-                .isInstanceOf(AssertionError.class);
+        assertThat(RELAYS).allMatch(relay -> distributed.getLink(relay).gapCount() == 0);
+    }
+
+    @Test
+    void copyFromAnotherRegionLeavesTheLinkToLiveRecords() {
+        SimulatedChannel distributed =
+                new SimulatedChannel(1, Map.of(), List.of("home", "us", "asia"), 3, "eu").startNodes();
+        for (int i = 0; i < 200; i++) {
+            distributed.commitBatch(distributed.getHistory().addDocuments(50, 1_000, true));
+            distributed.simulation.runFor(Duration.ofMillis(20));
+        }
+        distributed.killNode("us-2");
+        distributed.wipeDisk("us-2");
+        distributed.startLogNodeAtHead("us-2");
+
+        distributed.runWrites(Duration.ofSeconds(3));
+        assertThat(distributed.isCopyingRetainedLog("us-2")).isTrue();
+        distributed.waitUntil(() -> !distributed.isCopyingRetainedLog("us-2"), TIMEOUT);
     }
 
     private static void replaceLogDisksDuringAPartition(SimulatedChannel channel) {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.protocol.home.CommitPosition;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.transport.Lane;
@@ -61,6 +64,29 @@ class RoutingHomeClientTest {
         leader = "home-2";
         assertThat(runUntilDone(write, 500)).isCompleted();
         assertThat(executions).containsExactly("home-2");
+    }
+
+    @Test
+    void waitsForAnElectionAmongHalfOfTheLogNodesDuringAReplacement() {
+        SimulatedChannel distributed =
+                new SimulatedChannel(1, Map.of(), List.of("home", "home", "home", "us", "us", "asia"), 1, "eu");
+        for (String node : List.of("us-4", "us-5", "asia-6")) {
+            RoleContext context = distributed.network.startRole(node, Role.LOG, Settings.DEFAULTS);
+            context.endpoint().onRequest(CommitProbe.class, context.loop(), (_, _) -> {
+                throw new ApiException(HomeClient.NOT_LEADER_STATUS, "not_leader", "");
+            });
+        }
+        List.of("home-1", "home-2", "home-3")
+                .forEach(node -> distributed.network.getProcess(node).kill());
+        RoleContext context = distributed.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS);
+        Topology topology = distributed.topology.withLogMembership(LogMembership.DEFAULT.withReplacedNode("home-1"));
+        context.membership().observeCatalog(Catalog.create(1, History.EMPTY, topology, List.of(), Settings.DEFAULTS));
+
+        CompletableFuture<?> write =
+                new RoutingHomeClient(context).callLeader(Lane.REQUEST, new CommitProbe(), false, TIMEOUT);
+        distributed.simulation.runFor(Duration.ofSeconds(8));
+
+        assertThat(write).isNotDone();
     }
 
     @Test

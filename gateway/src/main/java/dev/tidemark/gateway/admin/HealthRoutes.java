@@ -141,7 +141,7 @@ public final class HealthRoutes {
             problems.add("nodes " + awaitedNodes + " are down or recovering");
         }
         if (!status.link().copyingRelays().isEmpty()) {
-            problems.add("relays " + status.link().copyingRelays() + " are copying the retained log from a peer");
+            problems.add("nodes " + status.link().copyingRelays() + " are copying the retained log from a peer");
         }
         Long lagMs = point.lagMs();
         if (lagMs == null || lagMs > MAX_GREEN_LAG_MS || point.stale()) {

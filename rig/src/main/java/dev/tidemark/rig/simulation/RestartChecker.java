@@ -37,7 +37,7 @@ final class RestartChecker extends Checker {
             reportViolation("relay " + value.relay() + " votes for " + value.tick() + ", but it started after point "
                     + startSeqNos.get(value.relay()));
         } else if (responder.role() == Role.RELAY
-                && response instanceof ReadinessProbe.Readiness(boolean recovered, boolean _)
+                && response instanceof ReadinessProbe.Readiness(boolean recovered, boolean _, boolean _)
                 && recovered) {
             recoveredRelays.add(responder.node());
         }

@@ -28,6 +28,8 @@ class GroupBootstrapTest {
                             0, cluster.getStatus(cluster.awaitLeader().name()).term()))
                     .isEqualTo(!firstHistory);
             assertThat(cluster.bootstrapGroup("log0", firstHistory)).isEqualTo(409);
+            assertThat(cluster.listNodes())
+                    .allMatch(node -> node.context().membership().getVersions().isFounder());
         }
     }
 }
