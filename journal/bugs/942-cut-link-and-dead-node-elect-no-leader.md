@@ -6,7 +6,7 @@
 
 **Cause.** Only the third region's node could win. The surviving home node reached only that one, and repeated its pre-vote at a shorter timeout. Each grant reset both of the winner's timers, so it never campaigned.
 
-**Fix.** A member campaigns two election timeouts after the first pre-vote that it has granted without a following election, whatever it has granted since (`PreVoteTracker`).
+**Fix.** A member campaigns three election timeouts after the first pre-vote that it has granted without a following election, whatever it has granted since (`PreVoteTracker`).
 Not deferring at all was rejected, because the deferral prevents split votes. Suppressing the pre-votes of a node that reaches no majority was rejected, because responsiveness is only a hint.
 The fix only starts a pre-vote, which the model already allows at any time.
 

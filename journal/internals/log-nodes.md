@@ -111,7 +111,7 @@ and `channel.retention_bytes` to size a log node's disk.
 - *Home* is the region that leads whenever it can. A leader elsewhere hands over once a log node at home has been current for 5 s, is not [slow](#a-slow-leader), and reaches every region that the leader reaches.
   Each further handover within 5 minutes doubles that time, up to 80 s.
 - A log node adds its longest round trip to another log node to `raft.election_timeout`, and to its other timeouts.
-- Granted pre-votes defer a follower's campaign by at most two election timeouts. Of two simultaneous candidates, the one with the shorter log or else the higher id yields, once per election (`PreVoteTracker`).
+- Granted pre-votes defer a follower's campaign by at most three election timeouts. Of two simultaneous candidates, the one with the shorter log or else the higher id yields, for as long (`PreVoteTracker`).
 - Relays and backfills read from a log node of their own region, or else from the nearest. `parent` in `GET /_replication` names that region.
 - A log node copies a checkpoint from the nearest current one. From another region, the copy takes only what the link has to spare. The node also stores the log that is committed meanwhile, in at most half of its free disk, so the copy may outlast the [retention](#log-retention).
 - A drain that would leave one region with half of the log nodes gets 400. Add the new node first.

@@ -120,6 +120,7 @@ final class MemberGuard {
         }
         if (!request.getPreVote()) {
             ackMarker.recordAcknowledgement(request.getCandidateTerm(), LogPosition.NONE);
+            preVotes.recordElection();
         }
     }
 
@@ -164,8 +165,6 @@ final class MemberGuard {
             contactNanos = System.nanoTime();
             if (request.getPreVote()) {
                 preVotes.recordGrant(isPreferredCandidate(division, request), contactNanos);
-            } else {
-                preVotes.recordElection();
             }
         }
         // A candidate ignores a voter that reports an empty log, as it may have lost entries. The log floor covers

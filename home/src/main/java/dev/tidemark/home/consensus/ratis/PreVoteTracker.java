@@ -1,6 +1,7 @@
 package dev.tidemark.home.consensus.ratis;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,13 +11,18 @@ import org.jspecify.annotations.Nullable;
  * pass each other's pre-vote, and split the vote. Thread-safe.
  */
 final class PreVoteTracker {
+    /** A campaign is deferred by at most this many election timeouts, in which another candidate can retry. */
+    private static final int MAX_DEFERRAL_FACTOR = 3;
+
     private final Supplier<Duration> electionTimeout;
 
     /** The first grant since the last election or campaign. */
     private @Nullable Long firstGrantNanos;
 
     /** The first grant to a preferred candidate since the last election. */
-    private @Nullable Long preferredGrantNanos;
+    private @Nullable Long firstPreferredGrantNanos;
+
+    private long lastPreferredGrantNanos;
 
     PreVoteTracker(Supplier<Duration> electionTimeout) {
         this.electionTimeout = electionTimeout;
@@ -27,15 +33,16 @@ final class PreVoteTracker {
         if (firstGrantNanos == null) {
             firstGrantNanos = nowNanos;
         }
-        if (isPreferred && preferredGrantNanos == null) {
-            preferredGrantNanos = nowNanos;
+        if (isPreferred) {
+            firstPreferredGrantNanos = Objects.requireNonNullElse(firstPreferredGrantNanos, nowNanos);
+            lastPreferredGrantNanos = nowNanos;
         }
     }
 
-    /** Records a request of a leader, or a granted vote. */
+    /** Records a request of a leader, or a vote request that this member has sent or received. */
     synchronized void recordElection() {
         firstGrantNanos = null;
-        preferredGrantNanos = null;
+        firstPreferredGrantNanos = null;
     }
 
     /** Records a pre-vote request of this member. */
@@ -45,13 +52,18 @@ final class PreVoteTracker {
 
     /** Returns whether no election has followed a granted pre-vote, so that this member must campaign despite further ones. */
     synchronized boolean isCampaignOverdue(long nowNanos) {
-        return firstGrantNanos != null
-                && nowNanos - firstGrantNanos >= 2 * electionTimeout.get().toNanos();
+        return firstGrantNanos != null && hasExpired(firstGrantNanos, nowNanos);
     }
 
-    /** Returns whether this member must discard the replies to its own pre-vote. It does so once, because the other may never win. */
+    /** Returns whether this member must discard the replies to its own pre-vote. That ends, because the other candidate may never win. */
     synchronized boolean isYielding(long nowNanos) {
-        return preferredGrantNanos != null
-                && nowNanos - preferredGrantNanos < electionTimeout.get().toNanos();
+        return firstPreferredGrantNanos != null
+                && !hasExpired(firstPreferredGrantNanos, nowNanos)
+                && nowNanos - lastPreferredGrantNanos < electionTimeout.get().toNanos();
+    }
+
+    private boolean hasExpired(long grantNanos, long nowNanos) {
+        return nowNanos - grantNanos
+                >= MAX_DEFERRAL_FACTOR * electionTimeout.get().toNanos();
     }
 }

@@ -132,11 +132,25 @@ class MemberGuardTest {
     }
 
     @Test
-    void yieldsOnlyOnceToACandidateThatNeverWins() throws IOException {
+    void stopsYieldingToACandidateThatNeverWinsUntilTheNextElection() throws IOException {
+        guard.admitMember(FLOORS);
+        RequestVoteRequestProto preVote =
+                createVote(6, 4, 100).toBuilder().setPreVote(true).build();
+        preVotes.recordGrant(true, System.nanoTime() - Duration.ofHours(4).toNanos());
+        preVotes.recordGrant(true, System.nanoTime());
+        guard.checkVoteReply(preVote);
+
+        guard.checkCandidate(createVote(6, 4, 100));
+        preVotes.recordGrant(true, System.nanoTime());
+        assertThatThrownBy(() -> guard.checkVoteReply(preVote)).hasMessageContaining("yields");
+    }
+
+    @Test
+    void yieldsToTheRetryOfAPreferredCandidate() {
         preVotes.recordGrant(true, System.nanoTime() - Duration.ofHours(2).toNanos());
         preVotes.recordGrant(true, System.nanoTime());
 
-        guard.checkVoteReply(createVote(6, 4, 100).toBuilder().setPreVote(true).build());
+        assertThat(preVotes.isYielding(System.nanoTime())).isTrue();
     }
 
     private static RequestVoteRequestProto createVote(long term, long lastTerm, long lastIndex) {
