@@ -489,7 +489,8 @@ public final class ReadPointService implements RelayObserver {
                 observed.findLagMs(loop.getNanoTime()),
                 generations,
                 link.withHistoryMismatch(
-                        historyMismatch || (link.historyMismatch() && !homeReachable), isSuperseded(point)),
+                                historyMismatch || (link.historyMismatch() && !homeReachable), isSuperseded(point))
+                        .addCopyingNodes(readiness.listCopyingLogNodes()),
                 replicasByNode,
                 readiness.listUnavailableNodes(replicas::isLiveWithWorkingDisk));
     }
