@@ -156,6 +156,34 @@ class TopologyGossipTest {
         assertThat(newHome.findReplacingTopology("c")).isEmpty();
     }
 
+    /**
+     * An expected failure if {@code isAbandoned}: the last catalog of b precedes the backup, so b takes the restore as its own, and spreads
+     * it. Once that case passes, expect no replacement in it.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tellsTheOldHomeOfARestoreThatNoRegionFollows(boolean isAbandoned) {
+        network.setPartition((source, destination) -> source.equals("a") || destination.equals("a"));
+        Membership oldHome = startNode("a", OLD_HOME, disk);
+        oldHome.observeHomeCatalog(createCatalog(3, ORIGINAL_HISTORY, OLD_HOME));
+        Membership region = startNode("b", OLD_HOME, new SimulatedDisk());
+        region.observeCatalog(createCatalog(3, ORIGINAL_HISTORY, OLD_HOME));
+        startNode("c", NEW_HOME, new SimulatedDisk())
+                .observeHomeCatalog(createCatalog(101, RESTORED_HISTORY, NEW_HOME));
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(region.getTopology().listLogNodes()).contains("c");
+        if (isAbandoned) {
+            network.getProcess("c").kill();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        network.setPartition(
+                (source, destination) -> Set.of("a", "c").equals(Set.copyOf(List.of(source, destination))));
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(oldHome.findReplacingTopology("a")).contains(NEW_HOME);
+    }
+
     @Test
     void tellsAReplacedLogNodeThatTheRestoredTopologyLacks() {
         Topology restored = new Topology("west", List.of(RELAY, NEW_LOG_NODE));
