@@ -13,7 +13,7 @@ The fault model excludes two such disks at once. But `recovery.md` and `backup.m
 | what the relay learns | its floor |
 | --- | --- |
 | An index node has served, or home's leader was last told, a later point than the merge | Home's position, however long that takes |
-| The leader has had no report of the region in its term | Home's position, while home answers |
+| The leader has had no report of the region in its term | Home's position, while home answers and [holds no writes](1341-restarted-region-refuses-reads-during-hold.md) |
 | The leader's point is at most the merge, or home does not answer | Home's position for 15 s, then the merge |
 
 Each report says whether its relay has recovered, so that a relay on an old disk cannot vouch for itself. Only the first evidence of each source counts: a later one may name a point that the two peers have published since.

@@ -71,6 +71,7 @@ def reproduce() -> list[str]:
         if adds_region and not IS_CONTROL:
             run_membership_command(cluster, "add-region", "us-west")
         if not IS_CONTROL and wait_for_mismatch(url, "us-west"):
+            resume_writes(url)
             run_reseed(url)
         if not wait_until(lambda: send_request("GET", document_url).status == 200, 30):
             return [f"the write {seq_no} has not reached the region 30 s after the cut"]

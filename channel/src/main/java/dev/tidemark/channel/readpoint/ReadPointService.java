@@ -76,6 +76,10 @@ public final class ReadPointService implements RelayObserver {
     private History history = History.EMPTY;
     private boolean homeReachable;
     private boolean historyMismatch;
+
+    /** Whether the log ends in a write hold, which no point of this region passes. */
+    private boolean pointHeld;
+
     private boolean timersStarted;
     private boolean proposalScheduled;
     private boolean exchangedSinceProbe;
@@ -153,6 +157,8 @@ public final class ReadPointService implements RelayObserver {
     @Override
     public void onCatalog(Catalog catalog) {
         history = catalog.history();
+        pointHeld =
+                catalog.writeHold() != null && !region.equals(catalog.topology().homeRegion());
         servedHistories.observeCatalog(catalog);
         if (catalog.seqNo() > 0) {
             register.observeVotingSet(catalog.topology().getVotingSet(region));
@@ -397,7 +403,7 @@ public final class ReadPointService implements RelayObserver {
         historyMismatch = mismatch;
         homeReseedSeqNo = position.history().reseedSeqNo();
         homeReachable = !mismatch;
-        register.getUnprovenMerge().addHomeReply(position.reportedPointSeqNos().get(region), !mismatch);
+        register.getUnprovenMerge().addHomeReply(position.reportedPointSeqNos().get(region), !mismatch && !pointHeld);
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());
             // A log that ends before home's epoch can still continue in a history that home has lost, whose points

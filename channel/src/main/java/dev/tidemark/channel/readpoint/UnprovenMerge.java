@@ -42,11 +42,11 @@ final class UnprovenMerge {
     }
 
     /** Without a {@code reportedPointSeqNo}, the disks may have any age, so the timeout does not end while home can give a bound. */
-    void addHomeReply(@Nullable Long reportedPointSeqNo, boolean hasSameHistory) {
+    void addHomeReply(@Nullable Long reportedPointSeqNo, boolean canReachHomePosition) {
         if (homeEvidence == null) {
             homeEvidence = new HomeEvidence(reportedPointSeqNo);
         }
-        if (homeEvidence.pointSeqNo() == null && hasSameHistory) {
+        if (homeEvidence.pointSeqNo() == null && canReachHomePosition) {
             restartTimeout();
         }
     }

@@ -7,6 +7,7 @@ import static dev.tidemark.channel.readpoint.SimulatedRegion.RELAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -188,6 +189,21 @@ class RelayReplacementTest {
         region.connected = isConnected;
         disks.put("relay-1", new SimulatedDisk());
         RELAYS.forEach(relay -> restartRelay(relay, disks.get(relay), Settings.DEFAULTS));
+        region.simulation.runFor(Duration.ofSeconds(17));
+
+        assertThat(countReads(Duration.ofSeconds(1))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    /** No point passes the hold, so home's position is no bound that the region can reach. */
+    @Test
+    void resumesAtTheLastPointDuringAWriteHoldAlthoughTheLeaderHasNoReport() {
+        startRegion(3);
+        region.stalledIndexNodes.addAll(INDEX_NODES);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        region.catalog = region.catalog.withWriteHold(WriteHold.WITHOUT_BACKUP);
+        RELAYS.forEach(relay -> restartRelay(relay, disks.get(relay), Settings.DEFAULTS));
+        region.reportedPointSeqNos.clear();
         region.simulation.runFor(Duration.ofSeconds(17));
 
         assertThat(countReads(Duration.ofSeconds(1))).isPositive();
