@@ -24,4 +24,7 @@ In isolation, on a busy machine, nine snapshots of 2.5 MB took 6 to 35 ms, 20 in
 **Rejected.** Looking up resent requests in the rows: they are ordered by position, so each request would scan them. A row for each request adds a write to the store for each single write.
 A snapshot after each 8 MiB took the same 20 ms three times as often.
 
+**A fix to try.** A gateway knows which of its requests are unanswered, and its [lease renewals](1010-abandoned-bulk-revives-deleted.md#a-gateway-that-cannot-cancel) name them. If the leader put those numbers into the Raft entries,
+every log node could evict the answered requests first. That needs new formats of the entry and of the snapshot, and has not been built.
+
 **Expected failure.** `CommittedReceiptsTest.retainsTheReceiptOfAnUnansweredRequestWhileItsSenderWrites` shows the limit.
