@@ -22,12 +22,12 @@ A gateway that was killed, paused or cut off cancelled nothing. Neither was a re
 | --- | --- |
 | Unchanged, or changed by the same request, or the write has a version or another condition | A lease that ended less than 1 s ago, for [920](920-revoked-key-waiting-write.md) |
 | Written by another request | A lease that has not ended |
-| Deleted by another request | A lease from after that delete |
+| Deleted by another request | Also a lease from after the first such delete that the request has met ([1360](1360-distant-bulk-starves-beside-deletes.md)) |
 
 Otherwise the request waits for a renewal, until `write.queue_timeout`. A shared request returns that write to the gateway, which sends it alone if its client is connected. After a pause, a gateway renews nothing for 250 ms, because it has not yet read
 the closes of its connections. `models/write_resend.pml` checks the rules under `LEASES`.
 
-**What remains.** An abandoned write can still replace a later write other than a delete, if both take their positions within about 100 ms of the gateway's last renewal. The rule for deletes would close that,
+**What remains.** An abandoned write can still replace a later write other than a delete, if both take their positions within about 100 ms of the gateway's last renewal. It can undo a delete in that time only if its request had already waited for another delete. A wait for every write would close that,
 but then no writer of a counter's document could proceed unless each reserved the document for a round trip to its gateway. That allows four writes per second from a distant region.
 
 **Rejected.**

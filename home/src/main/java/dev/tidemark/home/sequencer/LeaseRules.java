@@ -18,14 +18,16 @@ record LeaseRules(long gracePeriodNanos) {
             return false;
         }
         WriteOperation operation = item.getOperation();
-        // A delete needs a lease that follows it. For other writes, that would starve the writers of a counter's
-        // document.
+        if (current.seqNo() <= lease.seqNo()
+                || isOrderedByCondition(operation)
+                || item.request().hasEarlierRecord(item.index(), current.seqNo())) {
+            return true;
+        }
+        // Waiting for each later write, or for each of many deletes, would starve the request.
         boolean recreates =
                 current.kind() == DocumentState.Kind.DELETED && operation.type() != WriteOperation.Type.DELETE;
-        return current.seqNo() <= lease.seqNo()
-                || (overdueNanos < 0 && !recreates)
-                || isOrderedByCondition(operation)
-                || item.request().hasEarlierRecord(item.index(), current.seqNo());
+        return (!recreates || item.request().recordOvertakingDelete(current.seqNo()) <= lease.seqNo())
+                && overdueNanos < 0;
     }
 
     private static boolean isOrderedByCondition(WriteOperation operation) {

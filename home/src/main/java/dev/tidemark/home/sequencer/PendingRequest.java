@@ -55,6 +55,7 @@ final class PendingRequest {
     private int resultCount;
     private int receiptResultCount;
     private int firstRefusedIndex = Integer.MAX_VALUE;
+    private long firstOvertakingDeleteSeqNo;
     private long firstSeqNo = Long.MAX_VALUE;
 
     /** Starts after the first operations, whose {@code committedResults} come from an earlier attempt. */
@@ -198,6 +199,14 @@ final class PendingRequest {
 
     void setLease(WriteLease renewed) {
         lease = renewed;
+    }
+
+    /** Returns the position of the first delete that has overtaken an operation, which is {@code seqNo} at the first call. */
+    long recordOvertakingDelete(long seqNo) {
+        if (firstOvertakingDeleteSeqNo == 0) {
+            firstOvertakingDeleteSeqNo = seqNo;
+        }
+        return firstOvertakingDeleteSeqNo;
     }
 
     /** Returns whether an operation before {@code index} has the record at {@code seqNo}. */

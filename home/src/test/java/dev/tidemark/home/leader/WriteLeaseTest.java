@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +132,27 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         home.write(DELETE);
 
         assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(201);
+    }
+
+    @Test
+    void waitsOnceForTheDeletesThatOvertakeABulk() {
+        oneWayDelay = Duration.ofMillis(125);
+        home.simulation.runFor(Duration.ofSeconds(3));
+        List<String> ids =
+                IntStream.range(0, 20).mapToObj(number -> "id" + number).toList();
+        List<WriteOperation> deletes = ids.stream()
+                .map(id -> new WriteOperation(WriteOperation.Type.DELETE, Writes.INDEX_NAME, id, new byte[0], null))
+                .toList();
+        var response = sendWrites(
+                false, ids.stream().map(id -> Writes.createIndexWrite(id, "{}")).toArray(WriteOperation[]::new));
+
+        for (int round = 0; round < 10; round++) {
+            var _ = home.send(new WriteRequest(deletes));
+            home.simulation.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(response).isDone();
+        assertThat(response.resultNow()).allMatch(WriteResult::hasRecord);
     }
 
     @Test
