@@ -49,3 +49,15 @@ Home now analyzes every text under `html_strip`, a wide n-gram filter or the `ke
 
 **Rejected:** Charging all steps as cost. One document would then hold back every other writer for seconds. And a rate that many shards have reached with plain documents
 would still admit several such documents a second for one shard.
+
+## Ideographs were charged too few steps
+
+**How it showed:** One accepted document of 50,000 ideographs under `Any-Latin` delayed every index by 5.2 to 8.3 s.
+
+**Cause:** An ideograph takes 100 to 165 µs, and its 4,096 steps from bug 841 stand for 33 µs.
+
+**Fix:** It costs 32,768 steps.
+
+**Tests:** `AnalysisComponentsTest.refusesATextBeyondTheLimitsAtHome` and `rebuildsASavedDocumentWithMoreIdeographsThanANewOneMayHave`; the script `stress_ideograph_document_delays_replication`.
+
+**Cost:** Under `icu_transform`, a new document may have about 7,500 ideographs, not 54,000, and a query 750. A longer saved document can still be updated and rebuilt, as slowly as before.

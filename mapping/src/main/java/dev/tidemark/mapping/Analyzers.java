@@ -336,6 +336,10 @@ public final class Analyzers {
                 // The rules of a synonym filter depend on the filters before it.
                 filters.add(hasSynonyms ? factory.apply(name) : tokenFiltersByName.computeIfAbsent(name, factory));
                 String type = parameters.path("type").asString(name);
+                if (type.equals("icu_transform")) {
+                    // Each use of the filter creates its transforms again, on every thread that analyzes a text.
+                    IcuComponents.chargeLookups(parameters.path("id").asString(""));
+                }
                 if (!hasSynonyms) {
                     ruleFilters.add(
                             type.equals("asciifolding") && parameters.has("preserve_original")

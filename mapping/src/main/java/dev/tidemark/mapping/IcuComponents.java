@@ -30,7 +30,13 @@ final class IcuComponents {
     private static final int TRANSFORM_WEIGHT = 512;
 
     /** The transform from Han to Latin tests its rules one by one. */
-    private static final int TRANSFORM_STEPS_PER_IDEOGRAPH = 4096;
+    private static final int TRANSFORM_STEPS_PER_IDEOGRAPH = 32_768;
+
+    /** Resolving a property of a set scans Unicode's tables. That, or the creation of a transform, takes up to about a millisecond. */
+    private static final int STEPS_PER_LOOKUP = 125_000;
+
+    /** Matches the start of a property or a character name in a set, and the separator of transforms. */
+    private static final Pattern LOOKUP = Pattern.compile("\\\\[pPN]|\\[:|;");
 
     /** Home counts no steps for a short document, so only this bounds its quadratic work. Home analyzes any text that could exceed it. */
     private static final int MAX_TERM_MARK_RUN_LENGTH = 1024;
@@ -95,6 +101,13 @@ final class IcuComponents {
                 .withWeight(TRANSFORM_WEIGHT);
     }
 
+    /** Charges the current budget for one compilation of {@code expression}, which is a set or the id of a transform. */
+    static void chargeLookups(String expression) {
+        AnalysisBudget.getCurrent()
+                .chargeSteps(STEPS_PER_LOOKUP
+                        * (1 + LOOKUP.matcher(expression).results().count()));
+    }
+
     private static void chargeIdeographs(CharSequence term) {
         AnalysisBudget.getCurrent()
                 .chargeSteps(TRANSFORM_STEPS_PER_IDEOGRAPH
@@ -112,9 +125,11 @@ final class IcuComponents {
 
     private Normalizer2 restrictNormalizer(Normalizer2 normalizer) {
         String characters = findShortParameter("unicode_set_filter");
-        return characters == null
-                ? normalizer
-                : new FilteredNormalizer2(normalizer, new UnicodeSet(characters).freeze());
+        if (characters == null) {
+            return normalizer;
+        }
+        chargeLookups(characters);
+        return new FilteredNormalizer2(normalizer, new UnicodeSet(characters).freeze());
     }
 
     private @Nullable String findShortParameter(String key) {

@@ -4,6 +4,10 @@ import dev.tidemark.mapping.ObjectMapping.Dynamic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +24,8 @@ public final class NestedMapping {
 
     private final ObjectMapping content;
     private final Map<String, Mapping> mappingsByPath;
-    private final Map<String, String> unindexedReasons;
+    private final NavigableMap<String, String> unindexedReasons;
+    private final NavigableSet<String> dynamicObjectPaths = new TreeSet<>();
     private final List<String> includedPaths;
     private final List<FieldMapping> fields;
     private final Map<String, Integer> ordinalsByName = new HashMap<>();
@@ -32,7 +37,7 @@ public final class NestedMapping {
     NestedMapping(
             ObjectMapping content,
             Map<String, Mapping> mappingsByPath,
-            Map<String, String> unindexedReasons,
+            NavigableMap<String, String> unindexedReasons,
             List<String> includedPaths) {
         this.includedPaths = includedPaths;
         this.content = content;
@@ -43,6 +48,11 @@ public final class NestedMapping {
                 .map(FieldMapping.class::cast)
                 .toList();
         fields.forEach(field -> ordinalsByName.put(field.getName(), ordinalsByName.size()));
+        mappingsByPath.forEach((path, mapping) -> {
+            if (mapping instanceof ObjectMapping object && object.dynamic() == Dynamic.NESTED) {
+                dynamicObjectPaths.add(path);
+            }
+        });
     }
 
     public String getPath() {
@@ -141,21 +151,19 @@ public final class NestedMapping {
         String prefix = pattern.substring(0, pattern.indexOf('*'));
         String parentPath = prefix.substring(0, Math.max(0, prefix.lastIndexOf('.')));
         checkIndexed(parentPath);
-        unindexedReasons.keySet().stream()
-                .filter(path -> path.startsWith(prefix))
-                .findFirst()
-                .ifPresent(this::checkIndexed);
+        findFirstPath(unindexedReasons.navigableKeySet(), prefix).ifPresent(this::checkIndexed);
         boolean startsInDynamicObject = prefix.startsWith(getPath() + ".")
                 && !(mappingsByPath.get(parentPath) instanceof FieldMapping)
                 && findEnclosingObject(prefix + "*").dynamic() == Dynamic.NESTED;
-        if (startsInDynamicObject
-                || mappingsByPath.values().stream()
-                        .anyMatch(mapping -> mapping instanceof ObjectMapping object
-                                && object.dynamic() == Dynamic.NESTED
-                                && object.name().startsWith(prefix))) {
+        if (startsInDynamicObject || findFirstPath(dynamicObjectPaths, prefix).isPresent()) {
             throw Schema.createQueryError(
                     "pattern [" + pattern + "] could select unmapped fields of the [nested] object [" + getPath()
                             + "], which are not indexed; list the fields, or set [dynamic] to strict or false");
         }
+    }
+
+    /** No limit applies to the number of {@code paths}, so a search must not scan them. */
+    private static Optional<String> findFirstPath(NavigableSet<String> paths, String prefix) {
+        return Optional.ofNullable(paths.ceiling(prefix)).filter(path -> path.startsWith(prefix));
     }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class NestedParser {
 
     private final BiFunction<String, JsonObjectReader, FieldMapping> leafParser;
     private Map<String, Mapping> mappingsByPath = Map.of();
-    private Map<String, String> unindexedReasons = Map.of();
+    private NavigableMap<String, String> unindexedReasons = new TreeMap<>();
     private List<String> includedPaths = List.of();
     private int fieldCount;
 

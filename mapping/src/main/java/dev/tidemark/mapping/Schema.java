@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -150,6 +152,11 @@ public final class Schema {
     /** Returns the cached schema of {@code layout}. */
     public static Schema of(Layout layout) {
         return CACHE.getSchema(layout);
+    }
+
+    /** Like {@link #of}, for a thread that other indexes share: a compilation can take seconds, so it runs on {@code executor}. */
+    public static CompletableFuture<Schema> loadSchema(Layout layout, Executor executor) {
+        return CACHE.loadSchema(layout, executor);
     }
 
     /** Keeps the schemas of {@code catalog} compiled, and lets those of earlier catalogs be freed once they are unused. */

@@ -6,6 +6,9 @@ import dev.tidemark.core.catalog.Layout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -19,6 +22,8 @@ final class SchemaCache {
     /** Serves the pages of a dry run, and a new generation until its catalog is committed. */
     private final AtomicReference<Schema> lastCompiled = new AtomicReference<>();
 
+    private final Map<Layout, CompletableFuture<Schema>> compilations = new ConcurrentHashMap<>();
+
     private volatile Map<Layout, AtomicReference<Schema>> retainedSchemas = Map.of();
 
     Schema getSchema(Layout layout) {
@@ -31,6 +36,19 @@ final class SchemaCache {
             }
         }
         return schema;
+    }
+
+    /** Returns without waiting. All callers share one compilation, which runs on the {@code executor} of the first. */
+    CompletableFuture<Schema> loadSchema(Layout layout, Executor executor) {
+        AtomicReference<Schema> retained = retainedSchemas.get(layout);
+        Schema schema = retained == null ? null : retained.get();
+        schema = schema == null ? usedSchemas.getIfPresent(layout) : schema;
+        if (schema != null) {
+            return CompletableFuture.completedFuture(schema);
+        }
+        CompletableFuture<Schema> compilation = compilations.computeIfAbsent(
+                layout, _ -> CompletableFuture.supplyAsync(() -> getSchema(layout), executor));
+        return compilation.whenComplete((_, _) -> compilations.remove(layout, compilation));
     }
 
     /** Compiles nothing, so an event loop may call it. */

@@ -2,14 +2,20 @@ package dev.tidemark.mapping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Settings;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.custom.CustomAnalyzer;
@@ -17,6 +23,7 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 class AnalysisComponentsTest {
     @ParameterizedTest
@@ -83,6 +90,7 @@ class AnalysisComponentsTest {
             'type': 'icu_analyzer' | \u0301\u0316 | 10000 | steps
             'tokenizer': 'keyword', 'filter': 'icu_normalizer' | \u0301\u0316 | 1000 | combining marks
             'tokenizer': 'standard', 'filter': 'icu_transform' | 衣 | 40000 | steps
+            'tokenizer': 'whitespace', 'filter': 'icu_transform' | 衣 | 8000 | steps
             'tokenizer': 'path_hierarchy' | / | 20000 | steps
             'tokenizer': 'icu_tokenizer' | . | 5000000 | steps
             """)
@@ -101,6 +109,39 @@ class AnalysisComponentsTest {
         schema.validateSource("1", ("{\"t\": \"" + "e\u0301\u0316".repeat(1000) + "\"}").getBytes(UTF_8), 10);
         byte[] source = ("{\"t\": \"" + "\u0301\u0316".repeat(1000) + "\"}").getBytes(UTF_8);
         assertThatThrownBy(() -> schema.validateSource("1", source, 10)).hasMessageContaining("combining marks");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'type': 'icu_folding', 'unicode_set_filter': '[%s]' | \\\\p{Lu} | 25 | 0
+            'type': 'icu_normalizer', 'unicode_set_filter': '[%s]' | [:Lu:] | 25 | 0
+            'type': 'icu_transform', 'id': '[%s] Lower' | \\\\P{Lu} | 25 | 0
+            'type': 'icu_transform', 'id': '[%s] Lower' | [:Lu:] | 1 | 25
+            """)
+    void limitsTheUnicodePropertiesOfANewDefinition(String template, String property, int filterCount, int useCount) {
+        String filter = template.formatted(property.repeat(90));
+        String filters = IntStream.range(0, filterCount)
+                .mapToObj(number -> "'f" + number + "': {" + filter + "}")
+                .collect(Collectors.joining(","));
+        String analyzer =
+                "{'tokenizer': 'keyword', 'filter': [" + String.join(",", Collections.nCopies(useCount, "'f0'")) + "]}";
+        String analysis = "{'filter': {" + filters + "}, 'analyzer': {'default': " + analyzer + "}}";
+        JsonNode body = Json.MAPPER.readTree(("{'settings': {'analysis': " + analysis + "}}").replace('\'', '"'));
+
+        assertThatThrownBy(() -> Layouts.parseLayout(body, null, Settings.DEFAULTS))
+                .hasMessageContaining("the index definition takes more than");
+        assertThat(IndexingVersionTest.createSchema(analysis, "{}", 4))
+                .as("a stored definition")
+                .isNotNull();
+    }
+
+    @Test
+    void rebuildsASavedDocumentWithMoreIdeographsThanANewOneMayHave() {
+        Schema schema = createSchema("'filter': {}", "'tokenizer': 'whitespace', 'filter': 'icu_transform'");
+        schema.validateSource("1", ("{\"t\": \"" + "衣".repeat(7_000) + "\"}").getBytes(UTF_8), 10);
+        byte[] source = ("{\"t\": \"" + "衣".repeat(54_000) + "\"}").getBytes(UTF_8);
+
+        assertThatNoException().isThrownBy(() -> schema.getLimits().checkSavedLimits("1", source));
     }
 
     private static Schema createSchema(String components, String analyzer) {

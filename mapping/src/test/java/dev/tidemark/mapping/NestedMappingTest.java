@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Layout;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,6 +23,24 @@ class NestedMappingTest {
     void refusesAQueryUntilTheGenerationIsRebuilt() {
         assertThatThrownBy(() -> Schema.of(VERSION_3).resolveNested("v")).hasMessageContaining("_rebuild");
         assertThat(Schema.of(VERSION_4).resolveNested("v")).isNotNull();
+    }
+
+    /** A scan of the definitions for each pattern takes minutes, and the lookups take milliseconds. */
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void checksAPatternWithoutAScanOfTheDefinitions() {
+        String properties = IntStream.range(0, 20_000)
+                .mapToObj(number -> "'f%d': {'type': 'long'}, 'o%d': {'dynamic': true}".formatted(number, number))
+                .collect(Collectors.joining(","));
+        Schema schema = IndexingVersionTest.createSchema(
+                "{}", "{'v': {'type': 'nested', 'dynamic': false, 'properties': {" + properties + "}}}", 4);
+        Schema scoped = schema.withScope(schema.resolveNested("v"));
+
+        for (int number = 0; number < 200_000; number++) {
+            scoped.checkPattern("v.g" + number + "*");
+        }
+        assertThatThrownBy(() -> scoped.checkPattern("v.f1999*")).hasMessageContaining("is not indexed");
+        assertThatThrownBy(() -> scoped.checkPattern("v.o1999*")).hasMessageContaining("could select unmapped fields");
     }
 
     @Test

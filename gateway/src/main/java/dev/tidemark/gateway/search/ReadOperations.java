@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -62,6 +63,12 @@ public final class ReadOperations {
             BiFunction<ReadTask, ReadSession, CompletableFuture<ResponseWriter>> attempt) {
         Read(String indexName, BiFunction<ReadTask, ReadSession, CompletableFuture<ResponseWriter>> attempt) {
             this(indexName, List.of(), attempt);
+        }
+
+        Stream<String> streamIndexNames() {
+            return searches.size() > 1
+                    ? searches.stream().map(Search::indexName).distinct()
+                    : Stream.of(indexName);
         }
     }
 
@@ -139,7 +146,7 @@ public final class ReadOperations {
             byte[] body,
             FreshnessDemand demand,
             LongConsumer memoryReserver) {
-        return executeRead(demand, memoryReserver, selectExecutor(body), () -> {
+        return executeRead(demand, memoryReserver, selectExecutor(parameters, body), () -> {
             ObjectNode json = ReadParameters.parseBody(body, 0, body.length);
             if (parameters.containsKey("scroll")) {
                 return createFirstScrollRead(indexName, parameters, json);
@@ -285,7 +292,7 @@ public final class ReadOperations {
         return executeRead(
                 demand,
                 memoryReserver,
-                selectExecutor(body),
+                selectExecutor(parameters, body),
                 () -> createSearchRead(parameters, others -> ReadRequests.parseCount(indexName, others, body)));
     }
 
@@ -436,8 +443,11 @@ public final class ReadOperations {
         });
     }
 
-    private Executor selectExecutor(byte[] body) {
-        return body.length <= MAX_INLINE_BODY_BYTES ? Runnable::run : workers;
+    /** A preview compiles the schema of another generation. */
+    private Executor selectExecutor(Map<String, String> parameters, byte[] body) {
+        return body.length <= MAX_INLINE_BODY_BYTES && !parameters.containsKey(GenerationPreview.PARAMETER)
+                ? Runnable::run
+                : workers;
     }
 
     /** {@code executor} starts each attempt and renders the response, which for a lookup includes its source filter. */
@@ -455,7 +465,7 @@ public final class ReadOperations {
         Executor stepExecutor = executor.equals(workers) ? task.getWorkers() : executor;
         CompletableFuture<ReadResult<ResponseWriter>> result = regionReader.readDocuments(demand, session -> {
             task.startAttempt(timeout);
-            return CompletableFuture.completedFuture(session)
+            return task.awaitSchemas(session.getCatalog(), read.streamIndexNames())
                     .thenComposeAsync(_ -> read.attempt().apply(task, session), stepExecutor);
         });
         CompletableFuture<ReadResponse> response = result.thenApplyAsync(

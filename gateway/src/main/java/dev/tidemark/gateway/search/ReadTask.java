@@ -1,10 +1,12 @@
 package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.query.SourceFilter;
 import dev.tidemark.transport.RoleContext;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,6 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What all attempts and items of one client request share. Thread-safe. */
@@ -74,14 +78,39 @@ final class ReadTask {
     /** A step that is still queued at the deadline gets a thread of its own, on which it fails at its first check of that deadline. */
     private void submitStep(Runnable step) {
         AtomicReference<@Nullable Runnable> queuedStep = new AtomicReference<>(step);
-        EventLoop.Timer timer = clock.schedule(
-                Duration.ofNanos(
-                        Math.max(0, computeRemainingTime(requestTimeout).toNanos())),
+        EventLoop.Timer timer = scheduleAtDeadline(
                 () -> Optional.ofNullable(queuedStep.getAndSet(null)).ifPresent(Thread::startVirtualThread));
         workers.execute(() -> {
             timer.cancel();
             Optional.ofNullable(queuedStep.getAndSet(null)).ifPresent(Runnable::run);
         });
+    }
+
+    /**
+     * Completes once the schemas that a read of {@code indexNames} needs under {@code catalog} are compiled, and occupies no
+     * thread meanwhile. Fails with status 504 at the deadline.
+     */
+    CompletableFuture<Void> awaitSchemas(Catalog catalog, Stream<String> indexNames) {
+        CompletableFuture<Void> compiled = CompletableFuture.allOf(indexNames
+                .flatMap(name -> catalog.findIndex(name).stream())
+                .flatMap(index -> Stream.concat(
+                        Stream.of(index.getActiveGeneration(region)), index.findPendingGeneration(region).stream()))
+                .map(generation -> Schema.loadSchema(generation.layout(), workers))
+                .toArray(CompletableFuture<?>[]::new));
+        if (compiled.isDone()) {
+            return compiled;
+        }
+        EventLoop.Timer timer = scheduleAtDeadline(() -> compiled.complete(null));
+        // One worker must not run every waiting read.
+        return compiled.whenComplete((_, _) -> timer.cancel())
+                .thenRunAsync(() -> checkDeadline(requestTimeout), getWorkers());
+    }
+
+    private EventLoop.Timer scheduleAtDeadline(Runnable action) {
+        return clock.schedule(
+                Duration.ofNanos(
+                        Math.max(0, computeRemainingTime(requestTimeout).toNanos())),
+                action);
     }
 
     /** Counts heap that the request is about to use against the gateway's budget, or throws status 413 or 429. A negative count releases it. */

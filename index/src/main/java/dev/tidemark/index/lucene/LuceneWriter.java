@@ -25,7 +25,6 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -162,7 +161,8 @@ final class LuceneWriter implements ShardWriter {
     private synchronized void dispatchRecord(DocumentRecord record, Mode mode) throws IOException {
         BufferedIndex index = getIndex();
         Layout newestLayout = layoutSupplier.get();
-        if (!Objects.equals(newestLayout, layout)) {
+        // Within a generation, other changes do not affect indexing, and their compilation would delay every index.
+        if (!newestLayout.mappingsJson().equals(layout.mappingsJson())) {
             index.setSchema(Schema.of(newestLayout));
         }
         layout = newestLayout;

@@ -22,6 +22,7 @@ import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.vector.VectorIndexes;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.protocol.shard.PointInTimeRequest;
 import dev.tidemark.protocol.shard.SearchCancellation;
@@ -46,6 +47,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -60,6 +62,8 @@ import org.slf4j.LoggerFactory;
 /** Answers gateways' searches and document lookups on a bounded thread pool. Thread-safe. */
 public final class ShardSearchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardSearchService.class);
+    private static final Executor SCHEMA_COMPILER =
+            task -> Thread.ofPlatform().name("schema-compiler").daemon().start(task);
     private static final int CLOSE_TIMEOUT_SECONDS = 10;
     private static final int SEARCHES_PER_DISTANCE_SAMPLE = 16;
 
@@ -189,8 +193,15 @@ public final class ShardSearchService implements AutoCloseable {
                 sender.node(), request.searchId(), new SearchDeadline(context.loop(), limits.timeout()));
         activeSearches.add(search);
         return readViews(
-                        request.watermark(), request.shards(), views -> submitSearch(request, views, search.deadline()))
+                        request.watermark(),
+                        request.shards(),
+                        views -> awaitSchema(views).thenCompose(_ -> submitSearch(request, views, search.deadline())))
                 .whenComplete((_, _) -> activeSearches.remove(search));
+    }
+
+    /** Keeps the search threads free during a compilation. It never fails, because only a submitted read releases {@code views}. */
+    private static CompletableFuture<?> awaitSchema(List<ShardView> views) {
+        return Schema.loadSchema(views.getFirst().getLayout(), SCHEMA_COMPILER).handle((_, _) -> null);
     }
 
     private CompletableFuture<ShardSearchResponse> submitSearch(

@@ -1,6 +1,7 @@
 package dev.tidemark.index.lucene;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -19,6 +20,7 @@ import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.mapping.AnalysisBudget;
 import dev.tidemark.mapping.StoredDocuments;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -118,6 +120,23 @@ class LuceneWriterTest {
         try (var children = Files.list(path.resolve(SHARD.toString()))) {
             assertThat(children.map(child -> child.getFileName().toString()))
                     .allMatch(name -> name.startsWith("commit-"));
+        }
+    }
+
+    @Test
+    void compilesNoSearchAnalyzerWhileItAppliesARecord() throws IOException {
+        String mappings = "{\"properties\": {\"text\": {\"type\": \"text\"}}}";
+        String settings = "{\"analysis\": {\"filter\": {\"f\": {\"type\": \"synonym\", \"synonyms\": [\""
+                + "coat, jacket\", \"".repeat(2_000) + "hat, cap\"]}}}}";
+        storage.updateLayout(new Layout(1, 0, false, "{}", mappings), 1);
+        var put = new DocumentRecord.Put(1, SHARD.indexId(), "id", 1, "{}".getBytes(StandardCharsets.UTF_8));
+
+        try (ShardWriter writer = storage.openWriter(null)) {
+            storage.updateLayout(new Layout(1, 0, false, settings, mappings), 2);
+            long stepCount = AnalysisBudget.countSteps(
+                    () -> assertThatNoException().isThrownBy(() -> writer.applyRecord(put, ShardWriter.Mode.LIVE)));
+
+            assertThat(stepCount).isLessThan(1_000);
         }
     }
 
