@@ -196,7 +196,7 @@ class HomeLowerBoundTest {
         List<String> voters = List.of("relay-2", "relay-3", "relay-4");
         voters.forEach(relay -> region.network.getProcess(relay).kill());
         voters.forEach(relay -> region.startRelay(relay, copyDisk(disks, relay)));
-        region.simulation.runFor(UnprovenMerge.TIMEOUT.plusSeconds(3));
+        region.simulation.runFor(Duration.ofSeconds(18));
 
         assertThat(region.getLatestCatalog()
                         .topology()

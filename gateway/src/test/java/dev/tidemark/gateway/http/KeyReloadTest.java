@@ -2,6 +2,7 @@ package dev.tidemark.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.protocol.access.Access;
@@ -59,6 +60,25 @@ class KeyReloadTest {
         accessControl.reloadKeys();
         assertThatThrownBy(() -> accessControl.authenticateRequest(createRequest()))
                 .hasMessageContaining("unknown API key");
+    }
+
+    /** An expected failure: a partial copy revokes the keys of the missing lines. Once it passes, keep only the inner assertion. */
+    @Test
+    void keepsTheKeysWhileACopyOfAFileWithoutCommentLinesPauses(@TempDir Path directory) throws IOException {
+        String firstLine = ApiKeys.formatLine("feed", Access.WRITE, "other");
+        Path keyFile = Files.writeString(
+                directory.resolve("api-keys.txt"), firstLine + ApiKeys.formatLine("shop", Access.READ, "key"));
+        AccessControl accessControl = new AccessControl(keyFile);
+        assertThat(accessControl.authenticateRequest(createRequest())).isEqualTo(Access.READ);
+
+        try (Writer copy = Files.newBufferedWriter(keyFile)) {
+            copy.write(firstLine);
+            copy.flush();
+            accessControl.reloadKeys();
+            Throwable refusal = catchThrowable(() -> accessControl.authenticateRequest(createRequest()));
+
+            assertThatThrownBy(() -> assertThat(refusal).isNull()).hasMessageContaining("unknown API key");
+        }
     }
 
     @Test
