@@ -1,6 +1,7 @@
 package dev.tidemark.channel.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.CheckedShard;
 import dev.tidemark.channel.SimulatedChannel;
@@ -17,6 +18,7 @@ import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -448,9 +450,21 @@ class RelayTreeTest {
         channel.waitUntil(() -> channel.getLink("eu-1").needsReseed(), Duration.ofSeconds(2));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsTheWritesAfterAReseedUnlessTheRegionReturnsLate(boolean returnsLate) {
+    @Test
+    void keepsTheWritesAfterAReseed() {
+        assertThat(listRelaysWithGapAfterReseed(Duration.ZERO)).isEmpty();
+    }
+
+    /** An expected failure: the relays restart at the newest tick, so an export omits writes. Once it passes, keep only the inner assertion. */
+    @Test
+    void keepsTheWritesAfterAReseedIfTheRegionReturnsLate() {
+        List<String> relays = listRelaysWithGapAfterReseed(Duration.ofSeconds(61));
+
+        assertThatThrownBy(() -> assertThat(relays).isEmpty()).isInstanceOf(AssertionError.class);
+    }
+
+    /** The region is partitioned from home during a re-seed, the next second of writes, and {@code reconnectDelay}. */
+    private static List<String> listRelaysWithGapAfterReseed(Duration reconnectDelay) {
         SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
         channel.runWrites(SECOND);
         channel.replaceHistory(new TestHistory(channel.topology, 99, (1L << 31) - 500));
@@ -459,19 +473,23 @@ class RelayTreeTest {
         long reseedSeqNo = 1L << 40;
         channel.commitBatch(channel.getHistory().addReseed(reseedSeqNo));
         channel.runWrites(SECOND);
-        channel.simulation.runFor(Duration.ofSeconds(returnsLate ? 61 : 0));
+        channel.simulation.runFor(reconnectDelay);
 
         channel.healLinks();
         channel.runWrites(Duration.ofSeconds(5));
         channel.waitUntil(() -> EU_RELAYS.stream().allMatch(channel::isCurrent), Duration.ofSeconds(10));
 
         RoleContext exporter = channel.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS);
+        List<String> relaysWithGap = new ArrayList<>();
         for (String relay : EU_RELAYS) {
             var scan = new DeleteScan(TestHistory.INDEX_ID, reseedSeqNo, true);
             var page = exporter.endpoint().call(new Address(relay, Role.RELAY), Lane.BULK, scan, SECOND);
             channel.waitUntil(page::isDone, SECOND);
-            assertThat(page.join().afterSeqNo() > reseedSeqNo + 1).as(relay).isEqualTo(returnsLate);
+            if (page.join().afterSeqNo() > reseedSeqNo + 1) {
+                relaysWithGap.add(relay);
+            }
         }
+        return relaysWithGap;
     }
 
     @ParameterizedTest
