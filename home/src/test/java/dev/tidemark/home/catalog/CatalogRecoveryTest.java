@@ -2,6 +2,7 @@ package dev.tidemark.home.catalog;
 
 import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
@@ -11,6 +12,9 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.protocol.history.CatalogTransition;
@@ -178,6 +182,20 @@ class CatalogRecoveryTest {
 
         assertThat(home.settings()).isEqualTo(survivor.settings());
         assertThat(home.clusterVersion()).isEqualTo(ClusterVersion.LATEST);
+    }
+
+    /** An expected failure: the merge ignores the topology, so the certificate regains access. Once it passes, keep only the inner assertion. */
+    @Test
+    void repeatsTheRemovalOfANode() {
+        NodeSpec gateway = PlacementFixture.createNode("eu-4", "eu", Role.GATEWAY);
+        backUpCatalog(new MembershipEditor(createEditor(base)).addNodes(List.of(gateway)));
+        survivor = survivor.withTopology(survivor.topology().withNodeStates(Map.of("eu-4", NodeState.DRAINED)));
+        survivor = new MembershipEditor(createEditor(survivor)).removeNode("eu-4");
+        assertThat(survivor.topology().removedNodes()).containsExactly("eu-4");
+
+        List<String> removedNodes = createRecovery().mergeCatalogs().topology().removedNodes();
+
+        assertThatThrownBy(() -> assertThat(removedNodes).contains("eu-4")).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
@@ -287,6 +288,26 @@ class MembershipTest extends PlacementFixture {
         change(editor -> editor.removeNode("eu-1"));
         assertThat(catalog.topology().removedNodes()).containsExactly("eu-1");
         assertThat(catalog.topology().nodeStates()).isEqualTo(Map.of("eu-2", NodeState.DRAINED));
+    }
+
+    /** An expected failure: the topology lacks the name, so its certificate keeps access. Once it passes, keep only the inner assertion. */
+    @Test
+    void revokesANodeThatWasRemovedBeforeTheUpgrade() {
+        catalog = catalog.withClusterVersion(ClusterVersion.V0_4);
+        addNode("eu-4", "eu", Role.GATEWAY);
+        change(editor -> editor.drainNode("eu-4"));
+        reconcileFully();
+        change(editor -> editor.removeNode("eu-4"));
+        catalog = catalog.withClusterVersion(ClusterVersion.V0_5);
+
+        // Release 0.4.0 stores no removed name, so only a repeated removal can supply it.
+        Throwable refusal = catchThrowable(() -> change(editor -> editor.removeNode("eu-4")));
+
+        assertThatThrownBy(() -> assertThat(catalog.topology().removedNodes())
+                        .as("after %s", refusal)
+                        .contains("eu-4"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("unknown node [eu-4]");
     }
 
     @Test
