@@ -1,0 +1,228 @@
+package dev.tidemark.tools.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ChangePositions;
+import dev.tidemark.core.catalog.CompletedRecovery;
+import dev.tidemark.core.catalog.DeletedIndex;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.record.ExternalVersion;
+import dev.tidemark.protocol.history.BackupContents;
+import dev.tidemark.protocol.history.EncodedCatalog;
+import dev.tidemark.protocol.history.RegionHistory;
+import dev.tidemark.protocol.history.ServedIndex;
+import dev.tidemark.protocol.history.StoredDocuments;
+import dev.tidemark.tools.client.Credentials;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.load.DocumentUpload.Item;
+import dev.tidemark.tools.load.ExportChecksum;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.apache.lucene.util.IOConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Exports the store of a fenced log node, and loads it through a stub of a gateway whose home was restored from a backup. */
+class LogNodeExportTest {
+    private static final long INDEX_ID = 1;
+    private static final long BACKUP_SEQ_NO = 5;
+    private static final long FENCED_SEQ_NO = 10;
+    private static final long HOLD_END_SEQ_NO = 900;
+    private static final long LATE_LOAD_SEQ_NO = 950;
+    private static final long HOME_SEQ_NO = 1_000;
+    private static final IndexMetadata INDEX = new IndexMetadata(
+            INDEX_ID,
+            "items",
+            List.of(new Generation(1, 1, new Layout(1, 0, false, "{}", "{}"), Generation.Source.HOME, Map.of())),
+            Map.of("us", 1),
+            null);
+    private static final Catalog CATALOG = Catalog.create(
+            1,
+            History.EMPTY.appendEpoch(7, 1),
+            new Topology(
+                    "us", List.of(new NodeSpec("us-1", "us", List.of(Role.values()), "localhost", 0, 0, 0, Map.of()))),
+            List.of(INDEX),
+            Settings.DEFAULTS);
+    private static final Put BASE = createPut(BACKUP_SEQ_NO, 1, "{\"status\":\"open\",\"views\":0}");
+    private static final Put SOLD = createPut(FENCED_SEQ_NO - 1, 2, "{\"status\":\"sold\",\"views\":0}");
+    private static final Put VIEWED = createPut(HOME_SEQ_NO, 2, "{\"status\":\"open\",\"views\":1}");
+    private static final String MERGED_SOURCE = "{\"status\":\"sold\",\"views\":1}";
+
+    private record SingleDocumentStore(long seqNo, Catalog catalog, Put document) implements BackupContents {
+        @Override
+        public long getSeqNo() {
+            return seqNo;
+        }
+
+        @Override
+        public Catalog readCatalog() {
+            return catalog;
+        }
+
+        @Override
+        public void scanDocuments(long indexId, IOConsumer<List<DocumentRecord>> consumer) throws IOException {
+            consumer.accept(readDocuments(indexId, Set.of(document.id())));
+        }
+
+        @Override
+        public List<DocumentRecord> readDocuments(long indexId, Set<String> ids) {
+            return indexId == document.indexId() && ids.contains(document.id()) ? List.of(document) : List.of();
+        }
+    }
+
+    private final RestClient client = new RestClient(1, Credentials.NONE);
+    private final List<String> writtenLines = new CopyOnWriteArrayList<>();
+    private final List<String> rejectionReasons = new CopyOnWriteArrayList<>();
+    private volatile ChangePositions homeChanges = ChangePositions.NONE;
+    private volatile Put homeDocument = BASE;
+    private HttpServer gateway;
+
+    @BeforeEach
+    void startGateway() throws IOException {
+        gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        addRoute("/_history/home", _ -> createHomeHistory());
+        addRoute("/_history/documents", _ -> StoredDocuments.fromRecords(List.of(homeDocument)));
+        addRoute("/_history/_late_load", _ -> {
+            homeChanges = homeChanges.withLateLoadSeqNo(LATE_LOAD_SEQ_NO);
+            return Map.of();
+        });
+        addRoute("/items/_bulk", body -> {
+            writtenLines.addAll(body.lines().toList());
+            return Map.of("items", List.of(Map.of("index", Map.of("status", 200, "result", "updated"))));
+        });
+        gateway.start();
+    }
+
+    @AfterEach
+    void stopGateway() {
+        client.close();
+        gateway.stop(0);
+    }
+
+    @Test
+    void exportsTheWritesOfALiveIndex() throws IOException {
+        assertThat(exportIndex(CATALOG)).contains("sold");
+    }
+
+    /** An expected failure: the export selects only among live indexes. Once it passes, keep only the inner assertion. */
+    @Test
+    void exportsTheWritesOfARetainedIndex() {
+        Catalog catalog =
+                CATALOG.withIndexes(List.of()).withDeletedIndexes(List.of(new DeletedIndex(INDEX, 1, 0, 1_000, 0)));
+
+        assertThatThrownBy(() -> assertThat(exportIndex(catalog)).contains("sold"))
+                .hasMessageContaining("the log node has no index [items]");
+    }
+
+    @Test
+    void mergesARowWithACounterUpdate(@TempDir Path directory) throws IOException {
+        homeDocument = VIEWED;
+
+        mergeSoldRow(beginLoad(directory));
+
+        assertThat(writtenLines).contains(MERGED_SOURCE);
+        assertThat(rejectionReasons).isEmpty();
+    }
+
+    /** An expected failure: {@code lateLoadSeqNo} also covers rows that no load has reached. Once it passes, keep only the inner assertion. */
+    @Test
+    void mergesARowWithACounterUpdateAfterAnInterruptedLoad(@TempDir Path directory) throws IOException {
+        // The first load ends before its first row.
+        beginLoad(directory);
+        homeDocument = VIEWED;
+
+        mergeSoldRow(beginLoad(directory));
+
+        assertThatThrownBy(() ->
+                        assertThat(writtenLines).as("%s", rejectionReasons).contains(MERGED_SOURCE))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContainingAll("[status]", "earlier load");
+    }
+
+    private String exportIndex(Catalog fencedCatalog) throws IOException {
+        var store = new SingleDocumentStore(FENCED_SEQ_NO, fencedCatalog, SOLD);
+        StringWriter output = new StringWriter();
+        new LogNodeExport(openTarget(), store, 1, "items", _ -> {}).writeRows(output);
+        return output.toString();
+    }
+
+    private ConflictMerger beginLoad(Path directory) throws IOException {
+        JsonNode header = Json.MAPPER
+                .readTree(exportIndex(CATALOG).lines().findFirst().orElseThrow())
+                .required(ExportChecksum.HEADER_PROPERTY_NAME);
+        return Objects.requireNonNull(new ExportTarget(openTarget(), header, "items", true, _ -> {})
+                .createMerger(
+                        directory,
+                        directory,
+                        _ -> new SingleDocumentStore(BACKUP_SEQ_NO, CATALOG, BASE),
+                        row -> rejectionReasons.add(row.reason())));
+    }
+
+    private static void mergeSoldRow(ConflictMerger merger) throws IOException {
+        merger.addRow(
+                new Item(2, SOLD.id(), SOLD.version(), SOLD.externalVersion().formatText(), SOLD.source()));
+        merger.flushRows();
+    }
+
+    private RegionHistory createHomeHistory() {
+        var epochs = CATALOG.history().appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
+        Catalog catalog = CATALOG.withLastRecovery(new CompletedRecovery(BACKUP_SEQ_NO, 0, HOLD_END_SEQ_NO, null));
+        return new RegionHistory(
+                "us",
+                HOME_SEQ_NO,
+                epochs,
+                epochs,
+                List.of(),
+                List.of(),
+                ServedIndex.describeIndexes(catalog, "us"),
+                Map.of(INDEX_ID, homeChanges),
+                EncodedCatalog.encodeCatalog(catalog));
+    }
+
+    private void addRoute(String path, Function<String, Object> handler) {
+        gateway.createContext(path, exchange -> {
+            byte[] body = Json.MAPPER.writeValueAsBytes(
+                    handler.apply(new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+    }
+
+    private RestTarget openTarget() {
+        return client.openTarget(
+                URI.create("http://127.0.0.1:" + gateway.getAddress().getPort()));
+    }
+
+    private static Put createPut(long seqNo, long version, String source) {
+        return new Put(seqNo, INDEX_ID, "listing", version, ExternalVersion.NONE, source.getBytes(UTF_8));
+    }
+}
