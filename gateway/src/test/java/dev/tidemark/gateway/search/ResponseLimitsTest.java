@@ -23,9 +23,13 @@ class ResponseLimitsTest {
             {'query': {'match_none': {}}, 'aggs': {'h': {'aggs': {%s}, \
             'histogram': {'field': 'n', 'interval': 1, 'extended_bounds': {'min': 1, 'max': 60000}}}}}""";
 
+    /** The timer scale keeps a busy machine from shedding searches with 429 before they reach a limit of memory. */
     private static SearchFixture createFixture(List<Put> puts) throws IOException {
         return new SearchFixture(
-                "{'mappings': {'properties': {'n': {'type': 'long'}, 'k': {'type': 'keyword'}}}}", puts, 1, Map.of());
+                "{'mappings': {'properties': {'n': {'type': 'long'}, 'k': {'type': 'keyword'}}}}",
+                puts,
+                1,
+                Map.of("timer_scale", "100"));
     }
 
     private static byte[] encodeBody(String body) {

@@ -16,6 +16,7 @@ import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.DocumentRecord;
@@ -128,7 +129,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     private final List<ShardStorage> storages = new ArrayList<>();
     private final Path directory = Files.createTempDirectory("search-fixture");
     private final LocalEndpoint endpoint = new LocalEndpoint();
-    private final ThreadEventLoop loop = new ThreadEventLoop("search-test");
+    private final ThreadEventLoop loop;
     private final ShardSearchService service;
 
     /** Applies {@code puts} in order, in segments whose sizes depend on {@code segmentSeed}. */
@@ -141,6 +142,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     SearchFixture(
             String definition, List<Put> puts, long segmentSeed, Map<String, String> settings, boolean mixesFormats)
             throws IOException {
+        loop = new ThreadEventLoop("search-test", new Settings(settings).get(CoreSettings.TIMER_SCALE));
         layout = Layouts.parseLayout(parseJson(definition), null, Settings.DEFAULTS);
         Random random = new Random(segmentSeed);
         Topology topology = new Topology(
