@@ -12,7 +12,7 @@
  *
  * With LEASES (LeaseIssuer, LeaseRules), the gateway may stop vouching for the write: it dies, its client disconnects, or its
  * key is revoked. Another request may delete the document at any time. Also checked: the write is not sequenced after a delete
- * that followed that moment, nor a lease's duration after it.
+ * that followed that moment, nor a lease's duration after it. The write's request may first delete the document itself.
  *
  * Parameters: EPOCHS leaders; SENDS transmissions. The model assumes that a deadline on the leader's clock passes no
  * later than the gateway's timeout ends.
@@ -28,6 +28,7 @@
  *   NO_DEADLINE        a leader sequences a write after its deadline
  *   NO_LEASE_POSITION  a leader lets a valid lease recreate a document whose delete the gateway has not seen
  *   NO_LEASE_DEADLINE  a lease lasts from its arrival, so a delayed one is valid
+ *   NO_DELETE_HISTORY  a request forgets the other request's tombstone once its own delete has replaced it
  */
 #ifndef EPOCHS
 #define EPOCHS 3
@@ -46,7 +47,7 @@ typedef Lease { bool valid; bool follows_delete };
 /* The state is that of the execution which the transmission started at the leader of executor. */
 typedef Transmission {
   byte epoch; byte unconfirmed_epochs; bool in_transit; byte executor; mtype state = NONE; byte answered_by = NO_SEND;
-  Lease lease
+  Lease lease; bool replaced_tombstone
 };
 Transmission sends[SENDS];
 
@@ -69,6 +70,8 @@ bool deleted, deleted_after_abandonment, gateway_knows_delete;
 #define IS_LEASED(s) true
 #elif defined(NO_LEASE_POSITION)
 #define IS_LEASED(s) sends[s].lease.valid
+#elif defined(NO_DELETE_HISTORY)
+#define IS_LEASED(s) (sends[s].lease.valid && (!deleted || sends[s].replaced_tombstone || sends[s].lease.follows_delete))
 #else
 #define IS_LEASED(s) (sends[s].lease.valid && (!deleted || sends[s].lease.follows_delete))
 #endif
@@ -170,6 +173,9 @@ inline advance_transmission(s) {
 #endif
      receive_transmission(s, e)
   :: sends[s].state == QUEUED -> sends[s].state = REFUSING
+#ifdef LEASES
+  :: sends[s].state == QUEUED && sends[s].lease.valid && deleted -> sends[s].replaced_tombstone = true  /* its own delete */
+#endif
 #ifdef NO_DEADLINE
   :: sends[s].state == QUEUED && IS_LEASED(s) ->
 #else

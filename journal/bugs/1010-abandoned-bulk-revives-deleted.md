@@ -22,12 +22,12 @@ A gateway that was killed, paused or cut off cancelled nothing. Neither was a re
 | --- | --- |
 | Unchanged, or changed by the same request, or the write has a version or another condition | A lease that ended less than 1 s ago, for [920](920-revoked-key-waiting-write.md) |
 | Written by another request | A lease that has not ended |
-| Deleted by another request | Also a lease from after the first such delete that the request has met ([1360](1360-distant-bulk-starves-beside-deletes.md)) |
+| Deleted by another request, even if the same request has deleted it again ([1361](1361-abandoned-edit-revives-deleted.md)), and the write recreates it | Also a lease from after that delete. A request waits for such a lease only once ([1360](1360-distant-bulk-starves-beside-deletes.md)) |
 
 Otherwise the request waits for a renewal, until `write.queue_timeout`. A shared request returns that write to the gateway, which sends it alone if its client is connected. After a pause, a gateway renews nothing for 250 ms, because it has not yet read
-the closes of its connections. `models/write_resend.pml` checks the rules under `LEASES`.
+the closes of its connections. `models/write_resend.pml` checks the rules under `LEASES`, with one overtaking delete.
 
-**What remains.** An abandoned write can still replace a later write other than a delete, if both take their positions within about 100 ms of the gateway's last renewal. It can undo a delete in that time only if its request had already waited for another delete. A wait for every write would close that,
+**What remains.** An abandoned write can still replace a later write other than a delete, if both take their positions before its lease ends, about 100 ms after the gateway's last renewal reaches home. It can undo a delete in that time only if its request had already waited for an earlier delete of one of its ids, from any client, and the gateway had renewed the lease after that one. A wait for every write would close that,
 but then no writer of a counter's document could proceed unless each reserved the document for a round trip to its gateway. That allows four writes per second from a distant region.
 
 **Rejected.**
@@ -36,7 +36,7 @@ but then no writer of a counter's document could proceed unless each reserved th
 - A lease that counts from its arrival. A paused leader finds old renewals in its socket (`NO_LEASE_DEADLINE`).
 - Making the later write wait, which puts normal writes behind a job.
 
-**Tests.** `WriteLeaseTest`, and the script `feed_abandoned_bulk_revives_deleted --kill-gateway`. `WriteLeaseTest.replacesNoWriteWithinItsLease` is the expected failure.
+**Tests.** `WriteLeaseTest`, and the script `feed_abandoned_bulk_revives_deleted --kill-gateway`. `replacesNoWriteWithinItsLease` and `recreatesNoDocumentAfterWaitingForAnotherDelete` are the expected failures.
 
 **Cost.** Up to 20 small messages per second from each gateway with pending writes, and one key lookup per pending request and interval. An unversioned write that recreates an id just deleted through another gateway waits for one more round trip.
 The writes of a paused gateway wait for it after 1 s. Not measured. A gateway of 0.4.0 sends no lease, and a leader of 0.4.0 ignores it.

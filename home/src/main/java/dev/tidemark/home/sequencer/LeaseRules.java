@@ -17,17 +17,25 @@ record LeaseRules(long gracePeriodNanos) {
         if (overdueNanos >= gracePeriodNanos) {
             return false;
         }
+        if (current.seqNo() <= lease.seqNo()) {
+            return true;
+        }
+        PendingRequest request = item.request();
+        boolean deleted = current.kind() == DocumentState.Kind.DELETED;
+        // Recorded for a delete too, whose own tombstone would hide this one from the later operations.
+        if (deleted && !request.hasEarlierRecord(item.index(), current.seqNo())) {
+            request.recordOvertakingDelete(current.seqNo());
+        }
         WriteOperation operation = item.getOperation();
-        if (current.seqNo() <= lease.seqNo()
-                || isOrderedByCondition(operation)
-                || item.request().hasEarlierRecord(item.index(), current.seqNo())) {
+        if (isOrderedByCondition(operation)) {
             return true;
         }
         // Waiting for each later write, or for each of many deletes, would starve the request.
-        boolean recreates =
-                current.kind() == DocumentState.Kind.DELETED && operation.type() != WriteOperation.Type.DELETE;
-        return (!recreates || item.request().recordOvertakingDelete(current.seqNo()) <= lease.seqNo())
-                && overdueNanos < 0;
+        boolean recreates = deleted && operation.type() != WriteOperation.Type.DELETE;
+        if (recreates && request.getLastOvertakingDeleteSeqNo() > lease.seqNo()) {
+            return request.selectAwaitedDelete() <= lease.seqNo() && overdueNanos < 0;
+        }
+        return overdueNanos < 0 || request.hasEarlierRecord(item.index(), current.seqNo());
     }
 
     private static boolean isOrderedByCondition(WriteOperation operation) {

@@ -55,7 +55,8 @@ final class PendingRequest {
     private int resultCount;
     private int receiptResultCount;
     private int firstRefusedIndex = Integer.MAX_VALUE;
-    private long firstOvertakingDeleteSeqNo;
+    private long lastOvertakingDeleteSeqNo;
+    private long awaitedDeleteSeqNo;
     private long firstSeqNo = Long.MAX_VALUE;
 
     /** Starts after the first operations, whose {@code committedResults} come from an earlier attempt. */
@@ -201,12 +202,21 @@ final class PendingRequest {
         lease = renewed;
     }
 
-    /** Returns the position of the first delete that has overtaken an operation, which is {@code seqNo} at the first call. */
-    long recordOvertakingDelete(long seqNo) {
-        if (firstOvertakingDeleteSeqNo == 0) {
-            firstOvertakingDeleteSeqNo = seqNo;
+    /** Records that an operation has found another request's tombstone at {@code seqNo}, after the position of the lease. */
+    void recordOvertakingDelete(long seqNo) {
+        lastOvertakingDeleteSeqNo = Math.max(lastOvertakingDeleteSeqNo, seqNo);
+    }
+
+    long getLastOvertakingDeleteSeqNo() {
+        return lastOvertakingDeleteSeqNo;
+    }
+
+    /** Returns the position of the only delete that the request waits for: the last overtaking one at the first call. */
+    long selectAwaitedDelete() {
+        if (awaitedDeleteSeqNo == 0) {
+            awaitedDeleteSeqNo = lastOvertakingDeleteSeqNo;
         }
-        return firstOvertakingDeleteSeqNo;
+        return awaitedDeleteSeqNo;
     }
 
     /** Returns whether an operation before {@code index} has the record at {@code seqNo}. */

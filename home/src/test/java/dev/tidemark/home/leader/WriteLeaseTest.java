@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,29 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
     }
 
     @Test
+    void recreatesNoDeletedDocumentAfterItsOwnDelete() {
+        writeDelay = Duration.ofMillis(50);
+        var _ = sendWrites(false, DELETE, OPEN);
+        gatewayFailed = true;
+
+        home.write(DELETE);
+        home.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(listDocumentRecords().getLast()).isInstanceOf(DocumentRecord.Delete.class);
+    }
+
+    @Test
+    void needsNoRenewalToDeleteADeletedDocument() {
+        writeDelay = Duration.ofMillis(50);
+        var response = sendWrites(false, DELETE);
+        gatewayFailed = true;
+
+        home.write(DELETE);
+
+        assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(404);
+    }
+
+    @Test
     void replacesNoWriteThatFollowedTheFailureOfItsGateway() {
         assertThat(overtakeAbandonedWrite(Duration.ofMillis(150))).isEqualTo("{'state':'sold'}");
     }
@@ -80,6 +104,28 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         String source = overtakeAbandonedWrite(Duration.ofMillis(50));
 
         assertThatThrownBy(() -> assertThat(source).isEqualTo("{'state':'sold'}"))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** An expected failure: a request waits for only one delete. Once it passes, keep only the inner assertion. */
+    @Test
+    void recreatesNoDocumentAfterWaitingForAnotherDelete() {
+        oneWayDelay = Duration.ofMillis(125);
+        home.simulation.runFor(Duration.ofSeconds(3));
+        var _ = sendWrites(false, Writes.createIndexWrite("b", "{}"), OPEN);
+        home.write(new WriteOperation(WriteOperation.Type.DELETE, Writes.INDEX_NAME, "b", new byte[0], null));
+        home.simulation.runFor(Duration.ofMillis(320));
+        gatewayFailed = true;
+        assertThat(listDocumentRecords()).hasSize(2);
+
+        home.write(DELETE);
+        home.simulation.runFor(Duration.ofSeconds(20));
+
+        DocumentRecord lastRecord = listDocumentRecords().stream()
+                .filter(record -> record.id().equals("a"))
+                .toList()
+                .getLast();
+        assertThatThrownBy(() -> assertThat(lastRecord).isInstanceOf(DocumentRecord.Delete.class))
                 .isInstanceOf(AssertionError.class);
     }
 
@@ -134,8 +180,9 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(201);
     }
 
-    @Test
-    void waitsOnceForTheDeletesThatOvertakeABulk() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsOnceForTheDeletesThatOvertakeABulk(boolean deletesFirst) {
         oneWayDelay = Duration.ofMillis(125);
         home.simulation.runFor(Duration.ofSeconds(3));
         List<String> ids =
@@ -144,7 +191,13 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
                 .map(id -> new WriteOperation(WriteOperation.Type.DELETE, Writes.INDEX_NAME, id, new byte[0], null))
                 .toList();
         var response = sendWrites(
-                false, ids.stream().map(id -> Writes.createIndexWrite(id, "{}")).toArray(WriteOperation[]::new));
+                false,
+                deletes.stream()
+                        .flatMap(delete -> {
+                            WriteOperation write = Writes.createIndexWrite(delete.id(), "{}");
+                            return deletesFirst ? Stream.of(delete, write) : Stream.of(write);
+                        })
+                        .toArray(WriteOperation[]::new));
 
         for (int round = 0; round < 10; round++) {
             var _ = home.send(new WriteRequest(deletes));
