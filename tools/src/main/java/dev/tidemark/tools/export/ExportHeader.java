@@ -66,6 +66,16 @@ public record ExportHeader(
                 .withCoveredRelays(coveredRelays);
     }
 
+    /** Returns the position of the last change of the index's {@code setting}, or 0 if the file records none. */
+    long getSettingSeqNo(String setting) {
+        return catalog == null
+                ? 0
+                : catalog.decodeCatalog()
+                        .findIndex(index.id())
+                        .map(metadata -> metadata.changes().getSettingSeqNo(setting))
+                        .orElse(0L);
+    }
+
     /** Fails if home, which has this history through {@code sharedSeqNo}, may have documents whose deletes the backup could not show. */
     void checkDerivedDeletes(long sharedSeqNo) throws IOException {
         if (afterSeqNo < sharedSeqNo && sharedSeqNo < lastMissingSeqNo && index.id() <= sharedSeqNo) {

@@ -211,6 +211,7 @@ public final class ExportTarget {
      */
     public boolean areDeletesFinal() {
         return forbidsRecreation(exported)
+                && header.getSettingSeqNo("allow_recreate") <= sharedSeqNo
                 && findHomeIndex()
                         .filter(index -> isExportedIndex(index) && forbidsRecreation(index))
                         .filter(index -> homeChangesByIndexId

@@ -42,10 +42,10 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
         if (!(base instanceof Put basePut)) {
             return hasSameSource(rowPut, currentPut) ? NONE : ofConflict("was created by both homes");
         }
-        return mergePuts(basePut, rowPut, currentPut, mayHaveRow);
+        return mergePuts(basePut, rowPut, currentPut, mayHaveRow, deletesAreFinal);
     }
 
-    private static RowMerge mergePuts(Put base, Put row, Put current, boolean mayHaveRow) {
+    private static RowMerge mergePuts(Put base, Put row, Put current, boolean mayHaveRow, boolean deletesAreFinal) {
         long baseExternal = base.externalVersion().value();
         long rowExternal = row.externalVersion().value();
         long currentExternal = current.externalVersion().value();
@@ -57,24 +57,47 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
                     : ofConflict("has the external version " + rowExternal + " in this row, and " + currentExternal
                             + " at home");
         }
+        // With mayHaveRow, nothing is written, and an earlier merge has raised the version of current.
+        if (!deletesAreFinal
+                && !hasSameSource(row, current)
+                && !(isProvenDescendant(base, row) && (mayHaveRow || isProvenDescendant(base, current)))) {
+            return ofConflict("was written by both homes, and may have been deleted and created again by one of them");
+        }
         FieldMerge fields = new FieldMerge(base.source(), row.source(), current.source());
         List<String> conflicts = new ArrayList<>();
         if (!fields.getConflictingPaths().isEmpty()) {
             conflicts.add("has other values of " + fields.getConflictingPaths() + " at home");
         }
         boolean isSameWrite = bothAreVersioned && row.externalVersion().origin() == Origin.LAST_WRITE;
-        if (!fields.getEqualNumberPaths().isEmpty() && !mayHaveRow && !isSameWrite) {
-            conflicts.add("got the same numbers in " + fields.getEqualNumberPaths()
-                    + " from both homes, so it lacks an increment if they are counters");
+        if (!fields.getEqualNumberPaths().isEmpty() && !isSameWrite) {
+            if (!mayHaveRow) {
+                conflicts.add("got the same numbers in " + fields.getEqualNumberPaths()
+                        + " from both homes, so it lacks an increment if they are counters");
+            } else if (!isSameState(row, current)) {
+                conflicts.add(
+                        "has the row's numbers in " + fields.getEqualNumberPaths()
+                                + " at home; unless an earlier load has written them, it lacks an increment if they are counters");
+            }
         }
         boolean hasChanges = !fields.getMergedPaths().isEmpty();
         if (hasChanges && mayHaveRow) {
             conflicts.add(
                     "has other values of " + fields.getMergedPaths() + " at home, written after an earlier load began");
         }
+        if (hasChanges && !mayHaveRow && current.version() - base.version() > 1 && hasSameSource(base, current)) {
+            return ofConflict("has other values of " + fields.getMergedPaths()
+                    + " at home, where they may have been changed and changed back");
+        }
         return new RowMerge(
                 !mayHaveRow && (hasChanges || rowExternal > currentExternal) ? createWrite(row, current, fields) : null,
                 conflicts.isEmpty() ? null : String.join(", and ", conflicts));
+    }
+
+    /** A delete and a creation take two versions, and change the {@code contentSeqNo}. That of an exported row is 0. */
+    private static boolean isProvenDescendant(Put base, Put later) {
+        return later.version() - base.version() == 1
+                || isSameState(base, later)
+                || (base.contentSeqNo() > 0 && later.contentSeqNo() == base.contentSeqNo());
     }
 
     /** The merge counts as an unversioned write after both states. */

@@ -61,6 +61,7 @@ class ExportTargetTest {
     private long afterSeqNo = BACKUP_SEQ_NO;
     private long lastMissingSeqNo;
     private @Nullable UnexportedChanges unexportedChanges;
+    private @Nullable EncodedCatalog exportedCatalog;
 
     @BeforeEach
     void startGateway() throws IOException {
@@ -149,6 +150,19 @@ class ExportTargetTest {
         target.prepareIndex();
 
         assertThat(target.areDeletesFinal()).isTrue();
+    }
+
+    @Test
+    void doesNotTreatDeletesAsFinalIfTheFormerHomeHasResetAllowRecreate() throws IOException {
+        setHomeState(createRecoveredCatalog(), INDEX);
+        var index = new IndexMetadata(INDEX.id(), "items", List.of(), Map.of(), null)
+                .withChanges(ChangePositions.NONE.recordSettings(List.of("allow_recreate"), EXPORT_SEQ_NO));
+        exportedCatalog = EncodedCatalog.encodeCatalog(EMPTY_CATALOG.withIndexes(List.of(index)));
+
+        ExportTarget target = createTarget(true);
+        target.prepareIndex();
+
+        assertThat(target.areDeletesFinal()).isFalse();
     }
 
     @Test
@@ -307,7 +321,7 @@ class ExportTargetTest {
                 false,
                 null,
                 null,
-                null,
+                exportedCatalog,
                 null,
                 List.of(),
                 0,

@@ -2,11 +2,13 @@ package dev.tidemark.tools.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.DocumentRecord.Delete;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.ExternalVersion;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,11 +55,11 @@ class RowMergeTest {
     void exceedsBothVersionsAndKeepsTheHigherExternalOne() {
         Put row = createVersionedPut(10, "{'status':'sold','views':0}");
 
-        assertThat(mergeRow(BASE, row, VIEWED).write())
+        assertThat(RowMerge.mergeRow(BASE, row, VIEWED, false, true).write())
                 .extracting(
                         Put::seqNo, Put::version, put -> put.externalVersion().formatText())
                 .containsExactly(VIEWED.seqNo(), 11L, "10:earlier_put");
-        assertThat(mergeRow(BASE, SOLD, VIEWED).write())
+        assertThat(RowMerge.mergeRow(BASE, SOLD, VIEWED, false, true).write())
                 .extracting(Put::version, Put::externalVersion)
                 .containsExactly(4L, ExternalVersion.NONE);
     }
@@ -96,6 +98,60 @@ class RowMergeTest {
         assertThat(mergeRow(BASE, SOLD, TOMBSTONE)).isEqualTo(new RowMerge(null, "is deleted at home"));
         assertThat(RowMerge.mergeRow(BASE, SOLD, TOMBSTONE, false, true)).isEqualTo(UNCHANGED);
         assertThat(mergeRow(null, SOLD, VIEWED)).isEqualTo(new RowMerge(null, "was created by both homes"));
+    }
+
+    @Test
+    void doesNotMergeWithADocumentThatMayBeRecreated() {
+        Put relisted = createPut(3, "{'title':'sofa','status':'open','views':0}");
+        Put versioned = createVersionedPut(10, "{'title':'sofa','status':'open','views':0}");
+
+        assertThat(List.of(
+                        mergeRow(BASE, SOLD, relisted),
+                        mergeRow(BASE, relisted, SOLD),
+                        mergeRow(BASE, SOLD, versioned),
+                        mergeRow(BASE, versioned, SOLD)))
+                .allSatisfy(merge -> {
+                    assertThat(merge.write()).isNull();
+                    assertThat(merge.conflict()).contains("may have been deleted and created again");
+                });
+    }
+
+    @Test
+    void mergesWithAnyNumberOfAttributeUpdatesOfTheBase() {
+        Put updated = new Put(200, 1, "a", 50, ExternalVersion.NONE, BASE.contentSeqNo(), VIEWED.source());
+
+        assertThat(mergeRow(BASE, SOLD, updated))
+                .extracting(RowMerge::conflict, merge -> merge.write().source())
+                .containsExactly(null, encodeSource("{'status':'sold','views':2}"));
+    }
+
+    @Test
+    void namesEqualNumbersAgainAfterAPartialMerge() {
+        Put row = createPut(3, "{'status':'sold','views':2}");
+        RowMerge first = RowMerge.mergeRow(BASE, row, VIEWED, false, true);
+        RowMerge second = RowMerge.mergeRow(BASE, row, first.write(), true, true);
+
+        assertThat(first.conflict()).contains("[views]", "lacks an increment");
+        assertThat(second.write()).isNull();
+        assertThat(second.conflict()).contains("[views]", "earlier load", "increment");
+    }
+
+    @Test
+    void keepsADocumentThatHomeHasChangedBack() {
+        RowMerge merge = RowMerge.mergeRow(BASE, SOLD, createPut(3, "{'status':'open','views':0}"), false, true);
+
+        assertThat(merge.write()).isNull();
+        assertThat(merge.conflict()).contains("[status]", "changed back");
+    }
+
+    /** An expected failure: no record has the fields that a write has changed. Once it passes, keep only the inner assertion. */
+    @Test
+    void keepsAFieldThatHomeHasChangedBackBesideAnotherChange() {
+        // Versions 2 to 4: reserved, open again, and one view.
+        RowMerge merge = RowMerge.mergeRow(BASE, SOLD, createPut(4, "{'status':'open','views':1}"), false, true);
+
+        assertThatThrownBy(() -> assertThat(merge.conflict()).contains("[status]"))
+                .isInstanceOf(AssertionError.class);
     }
 
     private static RowMerge mergeRow(@Nullable DocumentRecord base, DocumentRecord row, DocumentRecord current) {
