@@ -98,12 +98,10 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         .reportDiskUsage(() -> diskUsage.withFailed(diskProbe.hasFailed())));
         pollDiskUsage(context, diskExecutor);
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
-        ShardStatsService statsService = new ShardStatsService(replicas, storage);
+        ShardStatsService statsService = new ShardStatsService(replicas, storage, diskExecutor);
         context.endpoint()
                 .onRequest(
-                        ShardStatsRequest.class,
-                        diskExecutor,
-                        (_, request) -> CompletableFuture.completedFuture(statsService.measureShards(request)));
+                        ShardStatsRequest.class, context.loop(), (_, request) -> statsService.measureShards(request));
         searchService = ShardSearchService.start(context, this, scheduler);
         searchService.getPathService().openProfileFile(new FileDisk(directory));
         storage.addDerivedIndex(searchService.getPathService().getManager());

@@ -16,22 +16,39 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.apache.lucene.index.IndexReader;
 
-/** Answers a {@link ShardStatsRequest}. Blocks. */
-record ShardStatsService(ReplicaManager replicas, LuceneNodeStorage storage) {
-    ShardStatsRequest.StatsList measureShards(ShardStatsRequest request) {
-        return new ShardStatsRequest.StatsList(request.shards().stream()
-                .flatMap(shard -> replicas.acquireNewestTick(shard, 0).map(held -> measureShard(shard, held)).stream())
-                .toList());
+/** Answers a {@link ShardStatsRequest}. Call it on the event loop; the blocking work runs on {@code diskExecutor}. */
+record ShardStatsService(ReplicaManager replicas, LuceneNodeStorage storage, Executor diskExecutor) {
+    CompletableFuture<ShardStatsRequest.StatsList> measureShards(ShardStatsRequest request) {
+        Set<ShardId> caughtUpShards =
+                request.shards().stream().filter(replicas::hasCaughtUp).collect(Collectors.toSet());
+        return CompletableFuture.supplyAsync(
+                () -> new ShardStatsRequest.StatsList(request.shards().stream()
+                        .flatMap(shard -> replicas
+                                .acquireNewestTick(shard, 0)
+                                .map(held -> measureShard(
+                                        shard, held, request.pointSeqNo(), !caughtUpShards.contains(shard)))
+                                .stream())
+                        .toList()),
+                diskExecutor);
     }
 
-    private ShardStats measureShard(ShardId shard, HeldTick held) {
+    private ShardStats measureShard(ShardId shard, HeldTick held, long pointSeqNo, boolean recovering) {
         try (held) {
             IndexReader reader =
                     ((LuceneSnapshot) held.snapshot()).getSearcher().getIndexReader();
             return new ShardStats(
-                    shard, reader.numDocs(), reader.numDeletedDocs(), sumFileBytes(storage.getShardPath(shard)));
+                    shard,
+                    reader.numDocs(),
+                    reader.numDeletedDocs(),
+                    sumFileBytes(storage.getShardPath(shard)),
+                    held.getSeqNo() < pointSeqNo,
+                    recovering);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -47,7 +47,7 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
     private static final List<String> BYTE_UNITS = List.of("b", "kb", "mb", "gb", "tb", "pb");
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
-    /** All replicas are equal. The first of a shard that has {@code stats} counts as its primary. */
+    /** All replicas are equal. The first of a shard that has reached the read point counts as its primary. */
     record Replica(
             IndexMetadata index,
             ShardId shard,
@@ -174,17 +174,17 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
                                             .forEach(node -> placed.add(new Replica(index, shard, node, false, null)));
                                 }
                             }
-                            return measureReplicas(placed);
+                            return measureReplicas(placed, point.tick().seqNo());
                         },
                         workers);
     }
 
     /**
-     * The replicas of a node that does not answer remain without stats. If no placed replica of a shard has any, its copy on another node
-     * counts too: the source of a move serves although it has left the placement.
+     * The replicas of a node that does not answer remain without stats. If no placed replica of a shard has reached {@code pointSeqNo},
+     * its copy on another node counts too: the source of a move serves although it has left the placement.
      */
-    CompletableFuture<List<Replica>> measureReplicas(List<Replica> placed) {
-        return fetchStats(placed).thenCompose(measured -> {
+    CompletableFuture<List<Replica>> measureReplicas(List<Replica> placed, long pointSeqNo) {
+        return fetchStats(placed, pointSeqNo).thenCompose(measured -> {
             Set<ShardId> measuredShards = measured.stream()
                     .filter(Replica::primary)
                     .map(Replica::shard)
@@ -201,20 +201,28 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
                             .map(node -> new Replica(replica.index(), replica.shard(), node, false, null)))
                     .filter(candidate -> !askedReplicas.contains(Map.entry(candidate.shard(), candidate.node())))
                     .toList();
-            return fetchStats(candidates)
+            return fetchStats(candidates, pointSeqNo)
                     .thenApply(sources -> Stream.concat(
                                     measured.stream(), sources.stream().filter(Replica::primary))
                             .toList());
         });
     }
 
-    private CompletableFuture<List<Replica>> fetchStats(List<Replica> targets) {
+    /**
+     * A replica before {@code pointSeqNo} is never the primary. It keeps its stats only if it is not recovering and another of {@code targets}
+     * has reached that position, because the read point waits only for the best replica of a shard.
+     */
+    private CompletableFuture<List<Replica>> fetchStats(List<Replica> targets, long pointSeqNo) {
         Map<String, Map<ShardId, ShardStats>> statsByNode = new ConcurrentHashMap<>();
         List<CompletableFuture<?>> calls = new ArrayList<>();
         targets.stream()
                 .collect(Collectors.groupingBy(Replica::node, Collectors.mapping(Replica::shard, Collectors.toList())))
                 .forEach((node, shards) -> calls.add(context.endpoint()
-                        .call(new Address(node, Role.INDEX), Lane.BULK, new ShardStatsRequest(shards), CALL_TIMEOUT)
+                        .call(
+                                new Address(node, Role.INDEX),
+                                Lane.BULK,
+                                new ShardStatsRequest(shards, pointSeqNo),
+                                CALL_TIMEOUT)
                         .thenAccept(list -> statsByNode.put(
                                 node,
                                 list.replicas().stream()
@@ -222,17 +230,27 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .handleAsync(
                         (_, _) -> {
+                            Set<ShardId> currentShards = statsByNode.values().stream()
+                                    .flatMap(statsByShard -> statsByShard.values().stream())
+                                    .filter(stats -> !stats.lagging())
+                                    .map(ShardStats::shard)
+                                    .collect(Collectors.toSet());
                             Set<ShardId> measuredShards = new HashSet<>();
                             List<Replica> replicas = new ArrayList<>();
                             for (Replica replica : targets) {
                                 ShardStats stats = statsByNode
                                         .getOrDefault(replica.node(), Map.of())
                                         .get(replica.shard());
+                                if (stats != null
+                                        && stats.lagging()
+                                        && (stats.recovering() || !currentShards.contains(replica.shard()))) {
+                                    stats = null;
+                                }
                                 replicas.add(new Replica(
                                         replica.index(),
                                         replica.shard(),
                                         replica.node(),
-                                        stats != null && measuredShards.add(replica.shard()),
+                                        stats != null && !stats.lagging() && measuredShards.add(replica.shard()),
                                         stats));
                             }
                             return replicas;

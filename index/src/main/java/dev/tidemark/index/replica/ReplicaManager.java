@@ -118,6 +118,11 @@ public final class ReplicaManager {
         return findReplica(shard).flatMap(replica -> replica.acquireNewestTick(minimumSeqNo));
     }
 
+    /** Returns whether the replica of {@code shard} has reached a read point since it was opened. Call it on the event loop. */
+    public boolean hasCaughtUp(ShardId shard) {
+        return findReplica(shard).map(Replica::hasCaughtUp).orElse(false);
+    }
+
     /**
      * As {@link #acquireTick}, but withholds a generation that is being built and has met a document that does not fit, because
      * a preview of it would be wrong. The error outlasts that document, which is gone once any region has switched.
@@ -345,7 +350,7 @@ public final class ReplicaManager {
                                 && current.isReadAtPoint(other)
                                 && current.listPlacedNodes(other)
                                         .contains(current.getNode().name())
-                                && !findReplica(other).map(Replica::hasCaughtUp).orElse(false));
+                                && !hasCaughtUp(other));
     }
 
     private void reportFailure(ShardId shard, @Nullable String rebuildError) {

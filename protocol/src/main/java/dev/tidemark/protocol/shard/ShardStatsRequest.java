@@ -4,10 +4,26 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.transport.Request;
 import java.util.List;
 
-/** Asks an index node for the sizes of its replicas of {@code shards}, at their newest ticks. Idempotent. A node of release 0.3.0 rejects it. */
-public record ShardStatsRequest(List<ShardId> shards) implements Request<ShardStatsRequest.StatsList> {
-    /** {@code diskBytes} covers the replica's commits and its writer. */
-    public record ShardStats(ShardId shard, long documentCount, long deletedCount, long diskBytes) {}
+/**
+ * Asks an index node for the sizes of its replicas of {@code shards}, at their newest ticks. Idempotent. A node of release 0.3.0 rejects it.
+ *
+ * @param pointSeqNo the position of the gateway's read point; 0 from release 0.4.0
+ */
+public record ShardStatsRequest(List<ShardId> shards, long pointSeqNo) implements Request<ShardStatsRequest.StatsList> {
+    /**
+     * Both flags are false from release 0.4.0.
+     *
+     * @param diskBytes covers the replica's commits and its writer
+     * @param lagging whether the measured tick is before {@code pointSeqNo}
+     * @param recovering whether the replica has reached no read point since it was opened
+     */
+    public record ShardStats(
+            ShardId shard,
+            long documentCount,
+            long deletedCount,
+            long diskBytes,
+            boolean lagging,
+            boolean recovering) {}
 
     /** It omits the replicas that have no exact tick. */
     public record StatsList(List<ShardStats> replicas) {}
