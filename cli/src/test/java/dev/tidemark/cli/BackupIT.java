@@ -368,7 +368,7 @@ class BackupIT {
                 .contains(
                         "line 4 rejected: document [counted] got the same numbers in [views]",
                         "line 5 rejected: document [repriced] got the row's other changes, but has other values of [price]",
-                        "line 6 rejected: document [reverted] has other values of [price] at home",
+                        "line 6 rejected: document [reverted] has other values of [price] at home, written after an earlier load",
                         "2 saved",
                         "3 rejected");
         Files.move(movedBackup, backup);
