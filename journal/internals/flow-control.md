@@ -50,6 +50,9 @@ the excess in a second. Once a queue has lasted for 0.7 s, both classes together
 a second, and doubles each second after 7 s without such a queue. While searches queue, the low class loses 45% of its rate each second. It keeps what normal writes leave of `write.min_rate`,
 and at least a quarter of that setting. A gateway or a leader of release 0.3.0 treats every write as normal.
 
+After 10 s in which that limit for searches causes refusals, the leader ignores their delay for 15 s. This *probe* continues while the low backlog drains, or the low class uses under 70% of its limit, so a paced feed recovers.
+Each probe doubles the delay of the next, up to 160 s.
+
 ## The leader's queues
 
 The flows of a class get equal numbers of operations, so an overloaded flow delays only its own requests. Those are served round-robin, up to 128 operations at a time, so a single write does not wait behind a large bulk. A quantum

@@ -223,11 +223,11 @@ final class CandidateSelector {
         boolean readAtPoint = existsAtPoint && !switching;
         Vote vote = collectVote(shard, placedNodes, tick);
         boolean advancing = vote == Vote.BLOCKS;
-        if (vote == Vote.HOLDS || (advancing && !readAtPoint)) {
+        if (vote == Vote.HOLDS) {
             return vote;
         }
         // I8: the point waits for each shard of a new generation that a live node is completing.
-        if (!readAtPoint && !isRestoredAfterPoint(index) && isStarting(shard, generation)) {
+        if (!readAtPoint && !isRestoredAfterPoint(index) && (advancing || isStarting(shard, generation))) {
             return Vote.BLOCKS;
         }
         RegionMode mode = existsAtPoint && !table.isShardBehindReadPoint(point, shard) ? regionMode : RegionMode.FRESH;

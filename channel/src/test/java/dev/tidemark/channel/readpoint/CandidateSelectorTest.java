@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
 import dev.tidemark.channel.readpoint.WaitPolicy.RegionMode;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
@@ -342,6 +343,33 @@ class CandidateSelectorTest {
 
         catalogsBySeqNo.put(released.seqNo(), released);
         assertThat(selectTickNumber(21)).contains(21L);
+    }
+
+    @Test
+    void passesARestoredIndexWhoseReplicaKeepsOpening() {
+        hasOtherIndex = true;
+        long restoreSeqNo = createTick(CUTOVER).catalogSeqNo();
+        Catalog served = findCatalog(1).orElseThrow();
+        IndexMetadata template = SimulatedRegion.createIndex(2, 1);
+        Generation generation = template.getTargetGeneration();
+        IndexMetadata restored = template.withRestore(template.name(), restoreSeqNo)
+                .withGenerations(
+                        List.of(new Generation(
+                                2, restoreSeqNo, generation.layout(), generation.source(), generation.placement())),
+                        template.activeGenerations(),
+                        null);
+        Map<Long, Catalog> catalogsBySeqNo = Map.of(
+                1L,
+                served.withIndexes(List.of(served.getIndex("other"))),
+                restoreSeqNo,
+                served.replaceIndex(restored, restoreSeqNo));
+        catalogs = seqNo -> Optional.ofNullable(catalogsBySeqNo.get(seqNo));
+        reportOtherIndex(POINT, 21);
+        report("index-1", createReplica(2, 0, ReplicaStatus.Phase.OPENING, 0));
+        report("index-2", createReplica(2, 0, ReplicaStatus.Phase.BACKFILLING, 0));
+
+        assertThat(selectTickNumber(21)).contains(21L);
+        assertThat(createSelector().acceptsProposal(createTick(21))).isTrue();
     }
 
     private void reportOtherIndex(long... tickNumbers) {

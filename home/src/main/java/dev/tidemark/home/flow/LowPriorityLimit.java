@@ -50,7 +50,11 @@ public final class LowPriorityLimit {
     /** The estimate decays while it is above this multiple of the rate in use. */
     private static final double MAX_UNUSED_RATIO = 2;
 
+    /** Writers that use less than this part of the limit choose their own rate. */
+    private static final double MAX_BOUNDED_DEMAND_RATIO = 0.7;
+
     private final double minimumRate;
+    private final DemandProbe demandProbe = new DemandProbe();
 
     /** The rate of both priorities that the regions are expected to apply without a queue. */
     private double capacity;
@@ -105,10 +109,15 @@ public final class LowPriorityLimit {
         double floorRate = Math.max(guaranteedRate, minimumRate - normalRate);
         updateCapacity(elapsed, queue);
 
+        // A feed of large bulks stays low, because the limit spreads out each bulk.
+        double lowRate = recentLowCost / AVERAGING_SECONDS;
+        if (lowRate > floorRate && lowRate < MAX_BOUNDED_DEMAND_RATIO * rate) {
+            demandProbe.extendProbe(time);
+        }
         double spareRate = Math.max(floorRate, capacity - normalRate);
         searchRatio = Math.clamp(
                 searchRatio * Math.exp((searchesDelayed ? -SEARCH_DECAY_RATE : SEARCH_RECOVERY_RATE) * elapsed),
-                floorRate / spareRate,
+                demandProbe.isProbing(time) ? 1 : floorRate / spareRate,
                 1);
         expectedRate = spareRate * searchRatio;
         double drainingRate = expectedRate - searchRatio * capacity * queue.excessSeconds() / CORRECTION_SECONDS;
@@ -162,6 +171,18 @@ public final class LowPriorityLimit {
 
     void recordNormalCost(double cost) {
         recentNormalCost += cost;
+    }
+
+    /** Records that a low-priority write has got status 429 for lack of capacity. */
+    public void recordRefusal() {
+        if (searchRatio < 1) {
+            demandProbe.recordRefusal(updateTime);
+        }
+    }
+
+    /** Records the size of the unanswered low-priority requests when one arrives. */
+    public void recordBacklog(long backlogBytes) {
+        demandProbe.recordBacklog(updateTime, backlogBytes);
     }
 
     /** Records a request whose lag the low-priority writes must not raise. */

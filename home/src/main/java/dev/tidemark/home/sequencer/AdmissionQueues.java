@@ -64,7 +64,9 @@ final class AdmissionQueues {
         this.queueTimeout = queueTimeout;
         Consumer<Item> onTimeout = item -> onRefusal.accept(item, timeoutResult);
         normalQueue = new RequestQueue(queueTimeout.toNanos(), onTimeout);
-        lowQueue = new RequestQueue(queueTimeout.toNanos(), onTimeout);
+        lowQueue = new RequestQueue(
+                queueTimeout.toNanos(),
+                onTimeout.andThen(_ -> flowControl.getLowPriorityLimit().recordRefusal()));
     }
 
     RequestQueue getQueue(WritePriority priority) {
@@ -112,6 +114,9 @@ final class AdmissionQueues {
             if (hasManyWriters) {
                 request.getFlow().recordRefusal(request.getArrivalNanos());
             }
+            if (request.getPriority() == WritePriority.LOW) {
+                flowControl.getLowPriorityLimit().recordRefusal();
+            }
             throw e;
         }
     }
@@ -120,6 +125,7 @@ final class AdmissionQueues {
         addPendingBytes(request.getPriority(), request.getByteCount());
         if (request.getPriority() == WritePriority.LOW) {
             request.getFlow().recordLowRequest(request.getArrivalNanos());
+            flowControl.getLowPriorityLimit().recordBacklog(lowPendingBytes);
         } else if (!request.getFlow().isBatchJob(request.getArrivalNanos())) {
             flowControl.getLowPriorityLimit().recordContention();
         }

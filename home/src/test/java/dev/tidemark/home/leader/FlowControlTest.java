@@ -72,6 +72,7 @@ class FlowControlTest {
     private long appliedTickSeqNo;
     private int progressStepCount = 1;
     private long reportedSeqNo;
+    private long searchDelayMicros;
     private long maxLagMs;
     private long maxLatencyMs;
     private long savedCount;
@@ -120,6 +121,75 @@ class FlowControlTest {
         assertThat(savedCount / 9).isGreaterThan(50_000);
     }
 
+    /** The region can apply {@code capacityRatio} times the feed, except for 25 s. Its searches queue whatever the write rate. */
+    @ParameterizedTest
+    @CsvSource({"100, 60, 1.5", "500, 8, 1.5", "100, 40, 1.25"})
+    void admitsAPacedFeedAgainAfterAnOverloadWhileSearchesQueue(
+            int bulkSize, int bulksPerSecond, double capacityRatio) {
+        home = new SimulatedHome(1, Map.of("write.min_rate", "500"));
+        home.createIndex(INDEX_NAME, "");
+        int feedRate = bulkSize * bulksPerSecond;
+        regionCapacity = capacityRatio * feedRate;
+        searchDelayMicros = 20_000;
+        runLoad(100, 5);
+        WriteClassifier classifier = new WriteClassifier(home.simulation::getNanoTime);
+        WriteSender sender = createSender();
+        List<WritePriority> priorities = new ArrayList<>();
+        List<WriteOperation> bulk = Collections.nCopies(bulkSize, createIndexWrite("a", "{}"));
+        home.simulation
+                .createLoop()
+                .schedulePeriodically(
+                        Duration.ofSeconds(1).dividedBy(bulksPerSecond),
+                        () -> priorities.add(sendClassifiedBulk(classifier, sender, bulk)));
+        runLoad(0, 10);
+        regionCapacity = 0.3 * feedRate;
+        runLoad(0, 25);
+        assertThat(priorities).as("during the overload").contains(WritePriority.LOW);
+        regionCapacity = capacityRatio * feedRate;
+        runLoad(0, 40);
+        refusedIndexCount = 0;
+        maxLatencyMs = 0;
+        maxLagMs = 0;
+        runLoad(0, 20);
+
+        assertThat(refusedIndexCount).isZero();
+        assertThat(maxLatencyMs).isLessThan(500);
+        assertThat(maxLagMs).isLessThan(1_000);
+    }
+
+    /** The writers are refused under the limit for delayed searches, so the leader probes their demand. */
+    @Test
+    void throttlesABatchJobForSearchesAgainAfterAProbe() {
+        regionCapacity = 4_000;
+        searchDelayMicros = 20_000;
+        for (int writer = 0; writer < 24; writer++) {
+            repeatLowPriorityBulk();
+        }
+        List<Long> savedCounts = new ArrayList<>();
+        for (int second = 0; second < 100; second++) {
+            savedCount = 0;
+            runLoad(0, 1);
+            savedCounts.add(savedCount);
+        }
+
+        assertThat(savedCounts.stream().filter(count -> count > 1_500).count())
+                .as("seconds above the minimum rate")
+                .isBetween(10L, 40L);
+    }
+
+    private void repeatLowPriorityBulk() {
+        home.send(new WriteRequest(Collections.nCopies(200, createIndexWrite("a", "{}")))
+                        .withPriority(WritePriority.LOW))
+                .whenComplete((response, failure) -> {
+                    savedCount += failure != null
+                            ? 0
+                            : response.results().stream()
+                                    .filter(result -> result.seqNo() > 0)
+                                    .count();
+                    home.simulation.schedule(failure == null ? 1_000_000 : 500_000_000, this::repeatLowPriorityBulk);
+                });
+    }
+
     private void checkPacedIncrements(int leaderAgeSeconds, int queueingSeconds) {
         regionCapacity = 170_000;
         List<WritePriority> priorities = schedulePacedIncrements(leaderAgeSeconds, 7);
@@ -142,16 +212,7 @@ class FlowControlTest {
         // A new leader keeps its initial limit for 3 s, unless region "us" reports too.
         runLoad(100, leaderAgeSeconds);
         WriteClassifier classifier = new WriteClassifier(home.simulation::getNanoTime);
-        WriteSender sender = new WriteSender(home.clientContext, new HomeClient() {
-            @Override
-            public <R> CompletableFuture<R> callLeader(
-                    Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
-                return home.send(request);
-            }
-
-            @Override
-            public void setRouteToHome(List<String> via) {}
-        });
+        WriteSender sender = createSender();
         List<WritePriority> priorities = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(1);
         for (double seconds = 0;
@@ -162,32 +223,49 @@ class FlowControlTest {
                     random.nextInt(13) < 3
                             ? createIndexWrite("a", "{}")
                             : Writes.createUpdate("b", "{'script':'ctx._source.views++','upsert':{'views':1}}"));
-            home.simulation.schedule((long) (seconds * 1e9), () -> {
-                long startNanos = home.simulation.getNanoTime();
-                WriteClassifier.Ticket ticket = classifier.classifyRequest(bulk);
-                priorities.add(ticket.getPriority());
-                sender.sendRequest(
-                                new WriteRequest(bulk).withPriority(ticket.getPriority()),
-                                Duration.ofSeconds(30),
-                                home.clientContext.loop().getNanoTime(),
-                                List.of(ticket),
-                                () -> {})
-                        .exceptionally(_ -> List.of())
-                        .thenAccept(results -> {
-                            long latencyMs = (home.simulation.getNanoTime() - startNanos) / 1_000_000;
-                            long bulkSavedCount = results.stream()
-                                    .filter(result -> result.seqNo() > 0)
-                                    .count();
-                            maxLatencyMs = Math.max(maxLatencyMs, latencyMs);
-                            savedCount += bulkSavedCount;
-                            if (bulk.getFirst().type() == WriteOperation.Type.INDEX) {
-                                indexLatenciesMs.accept(latencyMs);
-                                refusedIndexCount += bulk.size() - bulkSavedCount;
-                            }
-                        });
-            });
+            home.simulation.schedule(
+                    (long) (seconds * 1e9), () -> priorities.add(sendClassifiedBulk(classifier, sender, bulk)));
         }
         return priorities;
+    }
+
+    private WriteSender createSender() {
+        return new WriteSender(home.clientContext, new HomeClient() {
+            @Override
+            public <R> CompletableFuture<R> callLeader(
+                    Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+                return home.send(request);
+            }
+
+            @Override
+            public void setRouteToHome(List<String> via) {}
+        });
+    }
+
+    private WritePriority sendClassifiedBulk(
+            WriteClassifier classifier, WriteSender sender, List<WriteOperation> bulk) {
+        long startNanos = home.simulation.getNanoTime();
+        WriteClassifier.Ticket ticket = classifier.classifyRequest(bulk);
+        sender.sendRequest(
+                        new WriteRequest(bulk).withPriority(ticket.getPriority()),
+                        Duration.ofSeconds(30),
+                        home.clientContext.loop().getNanoTime(),
+                        List.of(ticket),
+                        () -> {})
+                .exceptionally(_ -> List.of())
+                .thenAccept(results -> {
+                    long latencyMs = (home.simulation.getNanoTime() - startNanos) / 1_000_000;
+                    long bulkSavedCount = results.stream()
+                            .filter(result -> result.seqNo() > 0)
+                            .count();
+                    maxLatencyMs = Math.max(maxLatencyMs, latencyMs);
+                    savedCount += bulkSavedCount;
+                    if (bulk.getFirst().type() == WriteOperation.Type.INDEX) {
+                        indexLatenciesMs.accept(latencyMs);
+                        refusedIndexCount += bulk.size() - bulkSavedCount;
+                    }
+                });
+        return ticket.getPriority();
     }
 
     @ParameterizedTest
@@ -797,8 +875,10 @@ class FlowControlTest {
                 "eu-3",
                 openingReplicas);
         Tick point = reportsPoint ? new Tick(reportedSeqNo, 0, 0) : Tick.ZERO;
-        return new RegionReport(new RegionStatus(
-                "eu", "eu-1", point, null, Map.of(), link, replicasReported ? replicas : Map.of(), List.of()));
+        return new RegionReport(
+                new RegionStatus(
+                        "eu", "eu-1", point, null, Map.of(), link, replicasReported ? replicas : Map.of(), List.of()),
+                searchDelayMicros);
     }
 
     /** Region "us" applies each batch at once. */

@@ -220,12 +220,14 @@ final class Replica {
     }
 
     private void openCommits(List<Commit> commits) {
-        commits.forEach(commitManager::addCommit);
         RegionSnapshot region = host.getRegion();
         if (commits.stream()
                 .anyMatch(commit -> region.conflictsWith(shard, commit.state().history(), commit.getSeqNo()))) {
             LOG.error("Shard {} discards its commits: their history conflicts with the region's", shard);
+            commits.forEach(commitManager::addCommit);
             commitManager.retireCommits(_ -> true);
+        } else {
+            commits.forEach(this::addOrSkipCommit);
         }
         loaded = true;
         recovery.start();
@@ -238,6 +240,22 @@ final class Replica {
                 });
             }
         }
+    }
+
+    /** A commit cannot be opened without its definition, but earlier ones serve the point. Its files stay, because the point may reach it. */
+    private void addOrSkipCommit(Commit commit) {
+        long definitionSeqNo = commit.state().definitionSeqNo();
+        if (!layouts.hasSkipped(definitionSeqNo)) {
+            commitManager.addCommit(commit);
+            return;
+        }
+        LOG.info(
+                "Shard {} skips its commit at seqNo {}, whose definition no current catalog has",
+                shard,
+                commit.getSeqNo());
+        recovery.disableRestore();
+        layouts.awaitNextLayout(() -> loop.execute(() -> scope.reportFailure(
+                new IllegalStateException("it has skipped a commit that the new read point may need"))));
     }
 
     private void addBackfillResult(HeldTick held) {

@@ -25,6 +25,9 @@ final class ShardLayouts {
     private final List<Runnable> listeners = new ArrayList<>();
     private long newestSeqNo;
 
+    /** Whether the latest catalog lacks the generation, so that only the point's catalog can add a layout. */
+    private boolean generationEnded;
+
     ShardLayouts(ShardId shard, ShardStorage storage) {
         this.shard = shard;
         this.storage = storage;
@@ -33,6 +36,7 @@ final class ShardLayouts {
     void observeView(RegionLink.View view) {
         addLayout(view.pointCatalog());
         addLayout(view.latestCatalog());
+        generationEnded = findGeneration(view.latestCatalog()).isEmpty();
         // Reads that began before the point's definition may still use the previous one.
         Long previousSeqNo =
                 layoutsByDefinitionSeqNo.lowerKey(view.pointCatalog().getDefinitionSeqNo(shard.indexId()));
@@ -43,9 +47,7 @@ final class ShardLayouts {
 
     private void addLayout(Catalog catalog) {
         long seqNo = catalog.getDefinitionSeqNo(shard.indexId());
-        Generation generation = catalog.findIndex(shard.indexId())
-                .flatMap(index -> index.findGeneration(shard.generation()))
-                .orElse(null);
+        Generation generation = findGeneration(catalog).orElse(null);
         if (generation == null) {
             return;
         }
@@ -62,6 +64,15 @@ final class ShardLayouts {
     /** Returns whether the storage indexes under the definition at {@code definitionSeqNo}, or a later one. */
     boolean hasReached(long definitionSeqNo) {
         return newestSeqNo >= definitionSeqNo;
+    }
+
+    /** Returns whether the definition at {@code definitionSeqNo} is only in catalogs between the point's and the latest one. */
+    boolean hasSkipped(long definitionSeqNo) {
+        return generationEnded && !hasReached(definitionSeqNo);
+    }
+
+    private Optional<Generation> findGeneration(Catalog catalog) {
+        return catalog.findIndex(shard.indexId()).flatMap(index -> index.findGeneration(shard.generation()));
     }
 
     void awaitNextLayout(Runnable listener) {

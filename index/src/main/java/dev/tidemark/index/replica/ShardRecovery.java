@@ -94,6 +94,7 @@ final class ShardRecovery implements ShardApplier.Owner {
     /** The source of the latest copy, with which the newest commit shares the most files. */
     private @Nullable String lastPeerNode;
 
+    private boolean restoreDisabled;
     private int localRestartCount;
     private long nextCopyNanos;
     private long copyStartNanos;
@@ -137,6 +138,11 @@ final class ShardRecovery implements ShardApplier.Owner {
             restoring = true;
             enterWaiting();
         }
+    }
+
+    /** Starts no further copy or backfill, whose result would need a definition that this node lacks. */
+    void disableRestore() {
+        restoreDisabled = true;
     }
 
     /** Revises the plan for a replica that is not exact. With {@code idle}, the read point has stopped moving. */
@@ -335,7 +341,7 @@ final class ShardRecovery implements ShardApplier.Owner {
     }
 
     private void planRestore(RegionSnapshot region, long waitingSinceNanos, RestoreBudget budget) {
-        if (!region.isRestoredHere(shard)) {
+        if (restoreDisabled || !region.isRestoredHere(shard)) {
             return;
         }
         long now = context.loop().getNanoTime();

@@ -4,6 +4,7 @@ import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -46,6 +47,7 @@ final class ModelHome {
     private final History history;
     private long seqNo = INDEX_ID - 1;
     private int highestGeneration = 1;
+    private ChangePositions changes = ChangePositions.NONE;
 
     ModelHome(Topology topology, long epochId, List<List<String>> placement) {
         this.topology = topology;
@@ -105,6 +107,12 @@ final class ModelHome {
         Generation active = getIndex().getActiveGeneration(REGION);
         highestGeneration++;
         appendCatalog(List.of(active, createGeneration(source, placement, titleType)), active.number());
+    }
+
+    /** Records a change of the definition that needs no rebuild. */
+    void changeDefinition() {
+        changes = changes.recordDefinition(seqNo + 1);
+        appendCatalog(getIndex().generations(), getIndex().activeGenerations());
     }
 
     void cutOver() {
@@ -174,7 +182,8 @@ final class ModelHome {
     private void appendCatalog(List<Generation> generations, Map<String, Integer> activeGenerations) {
         Rebuild rebuild = new Rebuild(
                 highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of(), null, 0, Map.of());
-        IndexMetadata index = new IndexMetadata(INDEX_ID, "listings", generations, activeGenerations, rebuild);
+        IndexMetadata index =
+                new IndexMetadata(INDEX_ID, "listings", generations, activeGenerations, rebuild).withChanges(changes);
         Catalog catalog = Catalog.create(++seqNo, history, topology, List.of(index), Settings.DEFAULTS);
         catalogs.put(seqNo, catalog);
         appendBatch(List.of(new CatalogRecord(catalog), createTick()));

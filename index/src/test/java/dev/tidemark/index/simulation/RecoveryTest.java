@@ -3,6 +3,7 @@ package dev.tidemark.index.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
@@ -91,6 +92,51 @@ class RecoveryTest extends RecoveryFixture {
         region.relay.pointFrozen = false;
         region.awaitConvergence();
         assertThat(region.homeRequests).allMatch(request -> request.sinceSeqNo() >= oldPoint.seqNo());
+    }
+
+    @Test
+    void servesTheOldPointAfterARestartWithoutTheDefinitionOfALaterCommit() throws IOException {
+        Tick oldPoint = catchUpAndEndGeneration();
+        restartReplicas();
+        region.awaitCondition("both hold the old point", () -> region.relay.countHolders(SHARD, oldPoint) == 2);
+        region.simulation.runFor(Duration.ofSeconds(15));
+        assertThat(region.relay.countHolders(SHARD, oldPoint)).isEqualTo(2);
+
+        region.relay.pointFrozen = false;
+        region.awaitConvergence();
+    }
+
+    @Test
+    void opensALaterCommitOnceThePointHasItsDefinition() throws IOException {
+        Tick oldPoint = catchUpAndEndGeneration();
+        region.startNode("a", region.crashNode("a"));
+        region.simulation.runFor(Duration.ofSeconds(15));
+        assertThat(region.relay.countHolders(SHARD, oldPoint)).isEqualTo(2);
+
+        // The replica reports a failure in order to be opened again.
+        region.processes.get("a").storage().faulty = true;
+        Tick laterPoint =
+                region.relay.statusesByNode.get("b").get(SHARD).heldTicks().get(1);
+        region.relay.point = laterPoint;
+        region.awaitCondition("both hold the later point", () -> region.relay.countHolders(SHARD, laterPoint) == 2);
+    }
+
+    /** Returns the point, which precedes a gap with a change of the definition. The latest catalog then lacks generation 1. */
+    private Tick catchUpAndEndGeneration() {
+        region.relay.connected = false;
+        region.simulation.runFor(Duration.ofSeconds(3));
+        Tick oldPoint = region.relay.point;
+        region.relay.pointFrozen = true;
+        region.home.changeDefinition();
+        region.relay.reconnectPastRetention();
+        region.awaitCondition(
+                "both have caught up",
+                () -> region.listStatuses().stream().allMatch(status -> status.exactFromSeqNo() > oldPoint.seqNo()));
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "keyword");
+        region.awaitCondition(
+                "the cutover", () -> region.home.getIndex().generations().size() == 1);
+        region.simulation.runFor(Duration.ofSeconds(1));
+        return oldPoint;
     }
 
     @Test
