@@ -7,7 +7,7 @@
 **Cause.** The overload made the flow low, and delayed searches held the low limit at its minimum. A flow becomes paced again only once its requests stop queueing, which they never did under that limit.
 
 **Fix.** Under a limit, a feed and a batch job look alike, so the leader probes (`DemandProbe`). After 10 s of refusals under the limit for searches, it ignores their delay for 15 s. The limit for the regions' backlog still applies.
-The probe continues while the low backlog drains, or the low class uses under 70% of its limit. Each probe doubles the delay of the next, up to 160 s.
+The probe continues while the low backlog drains, or the low class uses under 70% of its limit, for at most 60 s. A second reader found that a job which its client limits had extended it without end. Each probe doubles the delay of the next, up to 160 s.
 
 **Tried in vain.** A probe of a fixed 15 s. It ended before the backlog had drained, and a feed of bulks of 500 stayed low throughout it: the limit spreads each bulk over more than 50 ms, which counts as queueing.
 

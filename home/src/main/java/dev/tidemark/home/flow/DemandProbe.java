@@ -9,6 +9,9 @@ final class DemandProbe {
     /** Covers the growth of the limit to the regions' capacity. */
     private static final double PROBE_SECONDS = 15;
 
+    /** A batch job that its own client limits would extend a probe until it ends. */
+    private static final double MAX_PROBE_SECONDS = 60;
+
     /** A probe lasts this long after each sign that the demand is below the limit. */
     private static final double EXTENSION_SECONDS = 5;
 
@@ -27,6 +30,7 @@ final class DemandProbe {
     private double delayStartTime;
     private long lowestBacklogBytes;
     private double lastRefusalTime = Double.NEGATIVE_INFINITY;
+    private double probeStartTime;
     private double probeEndTime = Double.NEGATIVE_INFINITY;
 
     /** Records the refusal of a low-priority write while delayed searches lower the limit. */
@@ -37,6 +41,7 @@ final class DemandProbe {
         }
         lastRefusalTime = time;
         if (time - Math.max(delayStartTime, probeEndTime) >= delaySeconds) {
+            probeStartTime = time;
             probeEndTime = time + PROBE_SECONDS;
             lowestBacklogBytes = Long.MAX_VALUE;
             delaySeconds = Math.min(MAX_DELAY_SECONDS, 2 * delaySeconds);
@@ -54,7 +59,7 @@ final class DemandProbe {
     /** Has no effect between probes. */
     void extendProbe(double time) {
         if (isProbing(time)) {
-            probeEndTime = Math.max(probeEndTime, time + EXTENSION_SECONDS);
+            probeEndTime = Math.clamp(time + EXTENSION_SECONDS, probeEndTime, probeStartTime + MAX_PROBE_SECONDS);
         }
     }
 

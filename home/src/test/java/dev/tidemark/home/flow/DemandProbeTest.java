@@ -15,6 +15,16 @@ class DemandProbeTest {
         assertThat(listProbeStartTimes(700, 720)).containsExactly(710);
     }
 
+    @Test
+    void endsAProbeThatIsExtendedContinuously() {
+        assertThat(listProbeStartTimes(0, 11)).containsExactly(10);
+        for (int time = 11; time < 70; time++) {
+            probe.extendProbe(time);
+        }
+        assertThat(probe.isProbing(69)).isTrue();
+        assertThat(probe.isProbing(70)).isFalse();
+    }
+
     /** Records one refusal in each second outside a probe. */
     private List<Integer> listProbeStartTimes(int startTime, int endTime) {
         List<Integer> startTimes = new ArrayList<>();
