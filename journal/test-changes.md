@@ -907,7 +907,7 @@ Since the fix of [501](bugs/501-second-home-is-never-fenced.md), rebooted log no
 - **As strict as before,** by a later reading: `PartialUpdateTest`, `TopologyGossipTest`, `ExportTargetTest`, `NestedMappingTest`.
 - **Not yet read:** `UpdateShortcutTest`'s rule for a null at an unmapped path, and `feed_campaign`.
 
-That later reader ran nothing, and found these weaker. None is restored yet.
+That later reader ran nothing, and found these weaker. They have [since been restored](#a-second-reading-of-the-later-changes).
 
 | test | no longer checked |
 | --- | --- |
@@ -930,3 +930,118 @@ A second reader could not refute the attribution: the merge and the marker are u
 
 **Change.** `DerivedFieldsTest.answersAsAPlainIndexDoes` failed once on a loaded machine. It checked the first segment, and a background merge that ends early moves the large segment behind the memory segment, which has no derived columns.
 A pause of 8 s before the view gave that order. The test now checks the largest segment, and passes with that pause too. Its seed, data and searches are unchanged.
+
+## The limits of responses on a busy machine
+
+**Change.** `ResponseLimitsTest.refusesOversizedResponsesUnderACappedHeap` failed twice on overloaded cores, because the search queue shed its items with 429. Its fixture now has a `timer_scale` of 100. Its heap, requests and assertions are unchanged.
+
+## Keys, hidden values and monitoring
+
+- `PhraseGraphTest.stillRequiresTheOneWordSynonymOfAStopWord`, an expected failure of 1102, became the first case of `omitsOnlyTheStopWordsOfTheText`, which asserts the right hits for eight kinds of query.
+- `ScriptedUpdateTest.hasOneStatusWhateverTheHiddenValue`, an expected failure of 922, now passes. It increments the unmapped `secret` with a `write` key, and demands 403 for four stored values. Its former field `cost` has doc values, so the key can read it with any search, and its increments stay allowed.
+- `KeyReloadTest.keepsTheKeysWhileACopyPausesAtTheEndOfALine`, an expected failure of 924, now passes. It copies the file as `init` writes it, with its two comment lines, and pauses after every line instead of one. A file without those lines is still unprotected.
+- `GatewayRoleTest.answersAWaitingRequestForHealthWhenItStops`, an expected failure of 1014, now demands the 503.
+- The index of `MonitoringIT` has a nested field too (960). No assertion changed.
+- `RaftTlsTest` and two cases of `MembershipTest` gained assertions on removed nodes (923). `replacesOneVoterAtATimeAndOnlyWhileTheOthersAreUp` now removes its node at cluster version 0.5. No assertion was removed.
+
+## Writes, feeds and `load`
+
+- `SourceConverterTest.rejectsAJsonNumberThatTheServerWouldReadAs1970` was the expected failure of 1061. It now asserts the rejection, for 18 formats and numbers.
+- **`CutoverChecker`.** The lease messages shifted the simulation, and seed 130 passed a re-seed's cutover for another index's deletion, 8 positions after the deletion's own tick and under the same catalog. The checker accepted only that first tick, while `CandidateSelector` takes the first one that the replicas hold. It now accepts every tick whose catalog is the deletion. Those pass exactly the same cutovers, and a tick under any later catalog is still reported (`CutoverCheckerTest`, unchanged, and one new case).
+- `BulkRefusalOrderTest` no longer calls `cancelUnauthorizedRequests`, because the sender's timer does. Its expected failure of 920 now asserts the result.
+- `CatalogChangeResendTest` constructs its request with the new component. `WriteRulesTest` has its upgrade steps in a helper. No assertion changed.
+- **Restored, `FeedReplayTest`:** `convergesToTheRowOfTheDatabaseInAMixedFeed` is the property of 0.4.0, with the database's row as its oracle and equal `external_gte` index operations. Its generator omits only an unversioned creation after a versioned delete, which gets 410 by design (968).
+- **Restored, `DottedPathResolverTest`:** all 20,000 pairs are merged and compared. A "cannot clear" is merged without that check. A refused partial point must name its path and have a stored point that it would damage, and is then completed and merged. The 80% threshold is gone.
+- **Restored, `ChangeFeedIT`:** the values and order of `name`, and `_source=later` on writes after each rebuild.
+- **Restored, `PartialUpdateTest`:** the expected failure asserts the exact wrong source.
+- `examples/postgresql/test.sh` has two more steps, for 1142 and 1221.
+- `ChangeFeedIT.expiresPositionsOfOtherHiddenFields`: since the fix of 922, an update that sets a hidden field appears as a whole document, so the test counts one more `_source`. A further update without that field keeps the check of an attribute update.
+
+## The set-up of 946's script relied on bug 945
+
+**Change.** `homelog_home_loss_during_replacement_blocks_move` made its spare by adding a sixth member at home and killing it. That node is now a spare at once, so the set-up accepts either,
+and after the kill awaits a spare that is also lost. The trigger, the limits and the checks are unchanged. The spare now starts with an empty log instead of an old one.
+
+## The expected failure of 918 passes
+
+**Change.** `RetainedLogCopyTest.logNodesInSeparateRegionsKeepTheirRetainedLog` keeps only its inner assertion, as its comment asked.
+
+## Only a founder raises the cluster version early
+
+**Change.** `ClusterVersionTest.risesBeforeTheFirstIndexAlthoughSomeMembersHaveNeverConnected` and the simulation's first leader mark their process as a founder, as a bootstrap does (`GroupBootstrapTest` checks that). No assertion changed.
+`HomeMoveTest` gives its nodes distinct addresses, so that it can add one. `MembershipTest` and `MemberGuardTest` pass a new argument.
+
+## Recovery scripts during a write hold
+
+Since the fix of 350, a region within a write hold is `red`, has no lag bound, and reads no document. That cause is confirmed for the first three rows. Limits and faults are unchanged.
+
+| test | change |
+| --- | --- |
+| `operator_export_from_restored_region`, `operator_load_refuses_moved_alias --leader-change` | They await a region whose only problems are the hold and its unknown lag, in place of `green`. The second waits 60 s for that, not 90 s. |
+| `operator_load_after_later_changes` | The first load must report both rows as saved and move the alias; the relisted document is read once the hold has ended. It also refreshes before it compares: it had taken the expected settings from a region that lacked its own change, and so failed although the load had kept that change. |
+| `operator_move_home_lowers_watermark` | None; its cause was bug 1150. |
+| `core_reseed_below_served_position`, `operator_gateway_added_after_backup`, `operator_reseed_promotes_canary` | Restored: each reads during the hold again, and demands the hold's 503, or no answer from the added gateway. The first also checks that its release ended a hold, within the same 25 s. |
+| `BackupIT` | Restored: a complete export with one invalid row keeps the hold. New: a deleted and a purged index in loads by hand, and the merge of a late export. |
+| `ExportTargetTest`, `ExportChecksumTest`, `IndexExportTest`, `RegionEvidenceTest` | Only their fixtures changed, for the new components. |
+| `WriteRulesTest` | Its switch also names the new origin `LOST_DELETE`, which it never generates. |
+
+With their fixes disabled, these tests fail: `ReseedPlannerTest` (350), `WriteHoldReadTest` and `CandidateSelectorTest` (897), and `RecoverCommandTest` (902).
+
+## Lost histories and old relay disks
+
+| test | change, and why it is as strict |
+| --- | --- |
+| `ClusterSimulationTest` | Seed 139 is an ordinary seed again ([954](bugs/954-power-loss-during-replacement-stops-reads.md)). |
+| `LostWriteDetectorTest.continuesWithoutAnUnreachableRegion` | It demanded the write after the report, which is bug 299. It still demands the writes before it, and now the refusal after it. A new test demands that a recovered home is not stopped. |
+| `HomeLowerBoundTest.resumesWithoutHomeAfterAPowerLossOnceTheJoiningRelayHasVoted` | It allows 18 s instead of 3 s, after it failed with the fix of [860](bugs/860-old-and-empty-relay-disks.md), which asks home for 15 s first. This limit is weaker, by that recorded cost. The simulation's limit of 30 s is unchanged. |
+| `GatewayRoleTest`, two tests of repeated demands | The expected demand also lists each bare position. |
+| `core_restore_lowers_seq_no` | It demanded 200 for the `min_watermark` of a lost write, which is bug 296. It now demands 412 because the history lacks it, a higher watermark, and 200 for the new write. |
+| `readpoint_old_and_empty_relay_disks` | It watches for the deleted document for 30 s instead of 15 s, and has the options `--connected` and `--both-old`. |
+| `operator_min_watermark_after_rollback` | It ends the hold that the late report now begins ([299](bugs/299-write-after-lost-disks-revives-document.md)) before the re-seed, after it failed without that step. Its checks are unchanged. |
+| `operator_rollback_without_hold_loses_update` | It ends the hold after a load that rejects a row, since it would otherwise end in its set-up. The check is unchanged. |
+| `homelog_lagging_node_leads_after_rollback` | It ended in its set-up if the paused node was the leader. The election's read point then reached that node's relay from its socket buffer, and rightly began a write hold. The node now loses the leadership before the last shared write, and still never restarts. Ending the hold would have hidden the bug, because a hold skips positions too. |
+| The five scripts with a third region | `--two-regions` restores their cases of 0.4.0. The rebooted log nodes then start with `--force-recovery`, the manual's step for that wait ([948](bugs/948-reboot-during-cut-stops-writes.md)). Checks and limits are unchanged. |
+| `models/relay_replacement.pml` | `NO_MARK` is combined with `NO_LEAVING_MERGE`, since the new rule also gives a floor there. |
+
+## A second reading of the later changes
+
+An independent model read the changes from `22a1fb9e` to `5a691147`, and ran two Spin configurations. The first three remedies below are applied; the fourth is not. `RelayTreeTest` now marks the gap of 1021 as an expected failure, where it had demanded it.
+
+### Weaker
+
+| test | no longer checked | remedy |
+| --- | --- | --- |
+| `relay_replacement.pml` | That the mark alone gives a floor. `POWER_LOSS NO_MARK` now holds (2.2 million states), so `holds POWER_LOSS` passes without the mark. | Add `full holds relay_replacement GATEWAYS=1 POWER_LOSS NO_LEAVING_MERGE`. It holds (2.0 million states). |
+| `KeyReloadTest.keepsTheKeysWhileACopyPausesAtTheEndOfALine` | The expected failure passes because its input changed. Its former input, a file without the two comment lines, still gets 401, and no test shows that. | Keep the former case as an expected failure of 924. |
+| `HomeLowerBoundTest.resumesWithoutHomeAfterAPowerLoss...` | A resumption within 3 s; that is the recorded cost of 860. The new limit is `UnprovenMerge.TIMEOUT` plus 3 s, so it also follows any later increase of that constant. | Write 18 s as a literal. |
+| `homelog_lagging_node_leads_after_rollback` | The case in which the paused node is the leader. It was a matter of chance before. | A variant that expects the write hold. |
+
+### As strict, or stricter
+
+- `CutoverChecker`: accepted. A cutover is a catalog, so every tick under the deletion's catalog passes the same cutovers. A tick under a later catalog is still reported.
+- `ScriptedUpdateTest.hasOneStatusWhateverTheHiddenValue`: accepted with its other field, since `docvalue_fields` returns the former one.
+- `LostWriteDetectorTest` and `core_restore_lowers_seq_no` had demanded bugs 299 and 296, and now demand more.
+- `ClusterSimulationTest`, `PhraseGraphTest`, `SourceConverterTest`, `BulkRefusalOrderTest`, `RetainedLogCopyTest`, `GatewayRoleTest`, `FreshnessDemandTest`, `ServedHistoryTest`, `DerivedFieldsTest`, `WriteRulesTest`, `ClusterVersionTest` and the simulation's founder.
+- `write_hold.pml`, `write_resend.pml`, `second_home.pml`: no assertion was removed, and no expected verdict changed.
+- The other changed scripts. `operator_load_after_later_changes` checks the first load by its count and alias, and the document only after the second; it now compares the source.
+
+### The tests that were listed as weaker
+
+| test | verdict |
+| --- | --- |
+| `BackupIT`, `DottedPathResolverTest`, `ChangeFeedIT`, `PartialUpdateTest`, the three scripts of re-seeds | Restored. |
+| `FeedReplayTest` | Restored: the oracle, exclusions and threshold are those of 0.4.0. Only the unversioned creation after a versioned delete is omitted (968). |
+| The five scripts with a third region | Restored as far as 948 allows. `--two-regions` forces the recovery, so an unattended reboot with two regions is still unchecked, and the forced start could itself cause the jump of positions. `operator_min_watermark_after_rollback --added-region` has neither confounder. |
+
+### Promises that were narrowed to match a bug
+
+| place | change | bug |
+| --- | --- | --- |
+| `backup.md` | The old home is fenced "even if you have stopped the restored nodes", "so finish a restore". | 1243, open |
+| `backup.md` | Writes that the logs may lack: "in the first seconds of a re-seed" became "from before an unfinished re-seed". | 1021 |
+| `backup.md` | `recover` needs a gateway of a region "that the backup has". If only a later region survives, there is none. | A remainder of 1242 |
+| `backup.md` | A repeated `load` merges into no document that was written since the first began. | 905 |
+| `security.md` | A revocation can take 30 s, not 2 s, if the edit also removes the last line. | The cost of 924 |
+| `writes.md` | An abandoned write "never" recreates a deleted document became a conditional promise, with the fix of 1360. | 1010 |
+
+Each of those bugs is open, except 1242, whose remainder is among the [leads](bugs/README.md#leads-that-nobody-has-settled).

@@ -22,3 +22,5 @@ Home sees the same state and request, so it saves both. The delete at version 2 
 
 **Tests.** `WriteRulesTest.matchesReferenceModel` at cluster version 0.4, `refusesAReplayedUpsertAfterAVersionedDeleteOfTheLastRelease`, and the script `upgrade_replayed_feed_revives_deleted`.
 `WriteRulesTest.refusesAReplayedUpsertAfterAVersionedDeleteOfAnyRelease` is the expected failure.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds.

@@ -12,3 +12,5 @@ and two runs of the script fenced nobody. But in one of them the region of the r
 The patch also changes how a region without later writes finds the restored home, and the scripts of that procedure have not run with it. A fence too many loses no write, and one too few can.
 
 **Tests.** `TopologyGossipTest.tellsTheOldHomeOfARestoreThatNoRegionFollows` and `operator_abandoned_restore_fences_old_home` are expected failures.
+
+**Second reading,** by an independent model. Left to try besides the patch: the restored group fences only from the first `recover`, `load` or `resume-writes`, by a flag in its catalog. Before that it takes no writes, so there are never two writers that reach each other.

@@ -13,3 +13,5 @@ Rounding the hidden length does not either, because the padding finds the step. 
 **Open.** The two refusals that depend on presence could be made independent of the document. That was not tried, because the size already tells the same.
 
 **Test.** `ScriptedUpdateTest.hasOneStatusWhateverTheSizeOfAHiddenValue`, which is expected to fail.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Refuted. Refuse an update of a key below `admin` if it supplies a concealed value, which `suppliesConcealedValue` decides without the document. Apply the limits of its other updates to the visible members only. The hidden part then grows only by a put or by `admin`, so a document stays within about twice each limit. The two refusals that tell presence are also left to try. For a `half_float`, a `scaled_float` or a fraction in an `integer`, increments also reveal the digits that the index does not have; no test shows that.

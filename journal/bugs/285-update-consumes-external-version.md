@@ -21,3 +21,5 @@ An independent model tester of writes showed the same 409 after an upgrade: 0.3.
 
 **What remains, and why.** After two or more updates under 0.3.0, the stored state equals that of a document at a higher database version, whose outdated delete must be refused. The data to tell them apart was never stored: "version 10 and two updates" and "version 12" have the same record, and the delete at 11 must pass on the first and spare the second. So no fix is possible, and the 409 is the answer that loses nothing. The same 409
 meets the next index operation, and a document that was updated again after the upgrade. An unversioned delete works. To repair an index, load the database into a new one. The script `upgrade_earlier_updates_block_versioned_delete` shows it, and is expected to fail.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds after two or more updates. Two cases after one update are left to try. An `external` index operation at a version equal to `_version` can pass on a document of 0.3.0, as the delete does: it is either new or a repetition of the stored content. And the first unversioned write after the upgrade can record that the stored version is inexact.

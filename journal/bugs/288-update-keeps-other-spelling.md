@@ -59,3 +59,5 @@ The same holds for an array or an assigned object. Only a 400 is right in both, 
 
 A document that an earlier release gave both values keeps them until those keys are written again: nothing tells them from values that were indexed on purpose.
 The property test found that a patch with both a null and an empty object for one path can report `updated` when it is repeated, though no value changes.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds: no saved result is right for both readings. "Each such 400 is worse" does not hold for a repeated null at a visible path in an update that changes nothing else, as in the expected failure. A 400 there drops no field, and ends the silent 200.

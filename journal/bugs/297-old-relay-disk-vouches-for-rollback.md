@@ -40,3 +40,5 @@ messages that exist afterwards are equal. Execution 1 has one lost disk, which m
 
 Likewise, a region whose every disk is empty equals a new one. `ServedHistoryTest.followsAnotherHistoryWithoutAReseedOnceEveryDiskIsLost` is the expected failure. A gateway that kept running could know the lost point, but it keeps no
 history, and refusing on its memory would stop it for good beside a cluster that was emptied on purpose.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds if every gateway has restarted. Otherwise a fix is left: a gateway refuses a history that lacks its last point (`ExchangeClient.lastPoint` and its epoch) until a re-seed supersedes it. So the refusal is not "for good"; a restart ends it too.

@@ -53,3 +53,5 @@ that lacks the lost update. It no longer wins silently: `load` names the documen
 
 An older backup cannot be the base of [the merge](905-two-homes-lose-saved-update.md): a field that changed after it, and that one side then changed back, would look unchanged on that side. The old disks themselves are an exact base, if the operator has
 kept a copy. `LogNodeContents` can read one, so `load --backup` could accept it after `resume-writes --skip-exports`. That is not built. `operator_rollback_without_hold_loses_update` without options is the expected failure.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds for accepting the writes. The merge is left to try: home can checkpoint its store in the first term after a possible rollback, and delete that once every region follows it. That is an exact base, as is the copy of the old disks that the file names.

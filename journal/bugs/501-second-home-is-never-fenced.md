@@ -44,3 +44,5 @@ The cost: a reboot with a lost region takes 5 s longer. A single region that has
 In execution 1, a single region loses power and reboots. In execution 2 it grows, home moves, and the old machines boot from their snapshots of execution 1, which include `cluster.yaml`, while no other node reaches them. They have the same files and
 messages. Execution 1 must resume unattended, so execution 2 takes writes. For the second case, let both executions have a region R that is current in 1 and stale in 2, and another that is cut off: waiting for it lets one lost region stop writes.
 The fence stops the second home on contact, and keeps its writes for an export. `TopologyGossipTest.pollsNobodyIfTheDiskAndTheConfigurationPredateTheSecondRegion` and `STALE_REGION` in the model are the expected failures.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds for disks that name no other region, and for at most two other regions. With three or more, as in the brief, the poll can require two regions. That survives one stale region and one lost one.

@@ -39,3 +39,5 @@ A message that overtakes the log still leaves the time between the reconnection 
 **Cost.** Such a request answers `"acknowledged": false` after its `timeout` while a region is cut off. A new leader has no report of that region, so it does so even if the region had applied the filter of the latest rebuild.
 
 **Tests.** `RebuildTest.reportsThatARegionWhichIsCutOffStillReturnsAHiddenField` and `GatewayRoleTest.acknowledgesASourceFilterOnlyOnceEveryRegionAppliesIt`.
+
+**Second reading** of the fix, by an independent model. Fixed as reported. A region that was cut off returns the field until it has caught up, as the manual said before, and the acknowledgement now reports that.

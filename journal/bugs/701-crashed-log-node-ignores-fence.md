@@ -32,3 +32,5 @@ messages in both, and the newer home differs.
 | A restore number as an option | The operator who knows of both restores can already stop the abandoned group. |
 
 **Limits.** Old log nodes that are emptied and bootstrapped again are fenced too, although their group is the newer one.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds for two restores without a hold, as in the script. Left to try for the default: a group that is still in its hold has saved no client's write, and yields to one that has ended its own. It must commit that in its log, so that the decision cannot change.

@@ -41,3 +41,5 @@ power loss. So execution 2 is answered, at S. Any record of the later point is e
 A connected region has the same two executions if the disks are copies from after its last report, and the catch-up takes more than 15 s. That case could be closed, at the cost in the third row above.
 
 `RelayReplacementTest.decreasesInACutOffRegionIfBothHoldersHaveLostThePoint`, `NO_LIMIT` in the model, and the script without options are the expected failures.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds for a cut-off region whose processes have all restarted. Left to try: a running gateway as a witness, since it keeps its last point but tells no relay, so the other gateways fall; and waiting for home whenever home answers, which was rejected for availability only.

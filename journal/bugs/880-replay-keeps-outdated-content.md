@@ -16,3 +16,5 @@ source as a replay. The first must be saved, as any valid write is. The second e
 A third case remains too: a replayed unmapped `"sale.buyer"` lands beside the stored `"sale":null`, and the replayed null [does not clear it](288-update-keeps-other-spelling.md#unmapped-paths). Its fix [lost values](1111-dotted-key-moved-into-null.md), and was undone.
 
 **Tests.** `FeedReplayTest.refusesAReplayOfUpdatesThatDependOnTheStoredSource`. The script `writes_unversioned_replay_keeps_outdated_content` and `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay` show the remainder, and are expected to fail.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds for the limit on the size. It does not cover the reported case: refusing every partial point, and letting an assignment create its parent, was rejected for its cost only.

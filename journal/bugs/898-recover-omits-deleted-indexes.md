@@ -12,4 +12,6 @@
 
 **Cost.** An export has two encoded catalogs in its first line. A region that follows home during the hold backfills each changed index once more. A repeated purge is final at home.
 
-**The remainder, fixed later.** `export` and `load` by hand ended the hold with a deleted index live, or a purged one retained. Each export by hand now has the deletions, purges and cluster settings (`UnexportedChanges`), and each load during the hold repeats them through the request of `recover`. If a retained index has later writes, `load` refuses before its first change, and names `recover` and `--allow-missing-writes`. Making such an index a pending export was rejected, because every hold would then await files that the manual of 0.4.0 does not mention. `ExportTargetTest.refusesToEndAHoldWithoutTheWritesOfADeletedIndex` and `BackupIT.holdsWritesUntilEveryExportIsLoaded` show it. An export by hand reads the relays' logs once more for each such index. The export of a fenced log node follows the hold, so it only names the indexes that the node has deleted.
+**The first remainder, fixed later.** `export` and `load` by hand ended the hold with a deleted index live, or a purged one retained. Each export by hand now has the deletions, purges and cluster settings (`UnexportedChanges`), and each load during the hold repeats them through the request of `recover`. If a retained index has later writes, `load` refuses before its first change, and names `recover` and `--allow-missing-writes`. Making such an index a pending export was rejected, because every hold would then await files that the manual of 0.4.0 does not mention. `ExportTargetTest.refusesToEndAHoldWithoutTheWritesOfADeletedIndex` and `BackupIT.holdsWritesUntilEveryExportIsLoaded` show it. An export by hand reads the relays' logs once more for each such index. The export of a fenced log node follows the hold, so it only names the indexes that the node has deleted.
+
+**Second reading** of the fix, by an independent model. Fixed for `recover` and for loads during the hold. Open for `export --data-dir`: the fenced store has the last writes of an index that it has deleted, and no file gets them. An index that it has created and deleted, or a purge of a retained one, is not even named. `LogNodeExportTest.exportsTheWritesOfARetainedIndex` is the expected failure.

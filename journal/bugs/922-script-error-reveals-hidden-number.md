@@ -23,3 +23,5 @@ Each update of a `write` key carries a condition of about 100 bytes to home, by 
 The limits on a document still depend on the size of its hidden values. That is [1290](1290-limits-reveal-size-of-hidden-values.md).
 
 **Tests.** In `ScriptedUpdateTest`: `failsWithOneErrorWhateverTheHiddenValue`, `hasOneStatusWhateverTheHiddenValue`, and those that begin with `confirmsNoGuess`. `UpdateRoleTest` covers the mark.
+
+**Second reading** of the fix, by an independent model. Fixed as reported, given 1290. Bug 1290 has a further case: the exemption for searchable numbers assumes that the indexed value equals the stored one. For a `half_float`, a `scaled_float` or a fraction in an `integer`, increments and `docvalue_fields` yield the further digits.

@@ -18,3 +18,5 @@ Accepting a certificate that was issued after the removal. `init` backdates cert
 A region that was removed before a backup and added again after it cannot report to the restored home until it is added again. Names that were removed before version 0.5 are not in the list.
 
 **Tests.** `TransportTlsTest.refusesARemovedNodeOnOpenConnectionsUntilItIsAddedAgain`, `RaftTlsTest`, `MembershipTest`, and the script `security_removed_node_keeps_access`.
+
+**Second reading** of the fix, by an independent model. Open. A node that was removed before cluster version 0.5 keeps full access, which is the original bug, and a restore forgets later removals. Left to try: let `cluster remove` revoke a name that the topology lacks, and let `recover` repeat the removals. `MembershipTest.revokesANodeThatWasRemovedBeforeTheUpgrade` and `CatalogRecoveryTest.repeatsTheRemovalOfANode` are now the expected failures.

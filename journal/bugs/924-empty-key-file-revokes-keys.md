@@ -14,3 +14,5 @@ A file with the first and without the last is being copied. If it stays so for 3
 **Cost.** Emptying the file no longer revokes its keys, unless a comment remains. A file of 0.4.0 is protected only once `init` has run on it again.
 
 **Tests.** `KeyReloadTest`.
+
+**Second reading** of the fix, by an independent model. Fixed as reported, for a file of 0 bytes. Open for a paused copy of a file without the comment lines, which every upgraded cluster has until `init` runs again. No rule on its content can fix that. `KeyReloadTest.keepsTheKeysWhileACopyOfAFileWithoutCommentLinesPauses` is the expected failure.

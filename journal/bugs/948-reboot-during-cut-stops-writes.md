@@ -28,3 +28,5 @@ including the unattended ones. A flag that can be cleared again is `POLL_TIMEOUT
 
 **A further case,** by the same reading. With two regions and no cut, two stopped relays in the other region also block a rebooted home. `readpoint_home_reboot_blocks_region` failed its set-up that way in 0.4.0, and now has a third region; with `--two-regions` it uses `--force-recovery`.
 The answer of one relay cannot suffice, since a move waits for only two (`ONE_RELAY`). A move that waited for all three would be blocked by one dead relay, and would say nothing of a relay that it had replaced.
+
+**Second reading** of the argument that no fix is possible, by an independent model. Holds.

@@ -75,7 +75,7 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [23](023-export-from-restored-region.md) | fixed | loss | `export` succeeds with 0 of 100 rows from a region that follows the restored home. | `operator_export_from_restored_region` |
 | [24](024-export-fails-on-saved-documents.md) | fixed | loss | One truncated emoji, or 100 large documents, fail the whole export. Number literals change. | `operator_export_fails_on_saved_documents` |
 | [25](025-reseed-promotes-canary.md) | fixed | wrong | A re-seed gives a canary's layout to every region, with no rollback. | `operator_reseed_promotes_canary` |
-| [26](026-export-tombstones-and-late-load.md) | fixed | wrong | `export` omitted tombstones, a late load outranked newer writes, and a region followed a restored history, or met `min_watermark` with a lost one. | `operator_min_watermark_met_by_lost_history` `operator_min_watermark_met_by_lost_history --ahead-of-clock` `operator_min_watermark_met_by_lost_history --restore` `operator_min_watermark_after_rollback` `readpoint_region_follows_restored_history` `operator_export_lacks_expired_tombstone` `operator_export_tombstones_and_late_load` |
+| [26](026-export-tombstones-and-late-load.md) | fixed | wrong | `export` omitted tombstones, a late load outranked newer writes, and a region followed a restored history, or met `min_watermark` with a lost one. | `operator_min_watermark_met_by_lost_history` `operator_min_watermark_met_by_lost_history --ahead-of-clock` `operator_min_watermark_met_by_lost_history --restore` `operator_min_watermark_after_rollback` `operator_min_watermark_after_rollback --two-regions` `readpoint_region_follows_restored_history` `operator_export_lacks_expired_tombstone` `operator_export_tombstones_and_late_load` |
 | [27](027-load-wrong-delimiter.md) | fixed | wrong | A valid CSV is split at the wrong character, and two stray quotes join the rows between them. | DocumentReaderTest |
 | [28](028-load-late-bulk.md) | fixed | loss | A bulk that `load` has repeated arrives late, and turns `sold` back to `available`. | `clients_load_late_bulk_overwrites` |
 | [29](029-elasticdump-drops-batches.md) | fixed | loss | The documented elasticdump copy drops thousands of documents after a link cut. | `clients_elasticdump_outage_drops_documents` † |
@@ -213,7 +213,7 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [138](138-hung-leader-with-lagging-follower.md) | fixed | stall | A leader whose disk hangs keeps leading while a follower catches up. | `logdelay_hung_leader_with_lagging_follower` |
 | [139](139-unreadable-state-file-blocks-start.md) | fixed | crash | A bad sector in a small, rebuildable file ends the node at every start. | `raftsync_unreadable_state_file_blocks_start` |
 | [140](140-snapshot-before-reboot-defeats-witness.md) | fixed | loss | Disk snapshots from before the last reboot defeat valid witnesses. | `homelog_snapshot_before_reboot_defeats_witness` |
-| [141](141-bounded-analysis-still-stalls.md) | open | stall | Analysis within the step limit stalls a region, dry runs and searches. Remaining: one accepted document of ideographs delays every index by 5 to 8 s. | `stress_ideograph_document_delays_replication`; fixed part: `stress_accepted_documents_delay_replicas` `stress_accepted_documents_delay_replicas --stemmers` `stress_accepted_documents_delay_replicas --trigrams` † `stress_analysis_within_step_limit` `stress_normalizer_ignores_timeout` |
+| [141](141-bounded-analysis-still-stalls.md) | fixed | stall | Analysis within the step limit stalls a region, dry runs and searches. One accepted document of ideographs delays every index by 5 to 8 s. | `stress_ideograph_document_delays_replication` `stress_accepted_documents_delay_replicas` `stress_accepted_documents_delay_replicas --stemmers` `stress_accepted_documents_delay_replicas --trigrams` † `stress_analysis_within_step_limit` `stress_normalizer_ignores_timeout` |
 | [142](142-excluded-point-drops-highlights.md) | fixed | wrong | Caused by the fix of 114: excluding a `geo_point`'s coordinates drops every highlight. | SearchParametersTest |
 | [143](143-load-discards-recovered-writes.md) | fixed | loss | Caused by the fix of 22: loading an export undoes writes that the restored home confirmed. | `operator_load_discards_recovered_writes` `operator_load_races_with_writer` |
 | [144](144-load-misses-lost-cutover.md) | fixed | wrong | A cutover or rollback after the backup is lost, and `load` exits with 0. | `operator_load_misses_lost_cutover` |
@@ -279,7 +279,7 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [205](205-deletion-moves-point-without-reports.md) | fixed | stall | Caused by the fix of 184: a deletion moves the read point before any replica has reported. Shown only in the simulation. | none |
 | [206](206-migration-replays-refused-writes.md) | fixed | wrong | The migration's replay revives a deleted listing, and saves updates that OpenSearch refused. | `clients_migration_replays_refused_writes` |
 | [207](207-migration-copies-into-used-index.md) | fixed | wrong | The migration's way back keeps deleted listings, and a repeated copy fails for ever. | `clients_migration_copy_into_used_index` |
-| [208](208-region-follows-rolled-back-home.md) | fixed | wrong | A lagging and an emptied relay follow a rolled-back home while the third is down. | `readpoint_region_follows_restored_history --rollback` |
+| [208](208-region-follows-rolled-back-home.md) | fixed | wrong | A lagging and an emptied relay follow a rolled-back home while the third is down. | `readpoint_region_follows_restored_history --rollback` `readpoint_region_follows_restored_history --rollback --two-regions` |
 | [209](209-old-node-joins-late.md) | fixed | wrong | An empty node of 0.2.0 indexes a generation of version 3 by version 2. | none |
 | [210](210-second-restore-takes-lost-topology.md) | fixed | stall | The second restore of a backup takes the lost topology, and elects no leader. | `operator_second_restore_takes_lost_topology` `operator_gateway_added_after_backup` |
 | [211](211-load-reads-hour-range-as-offset.md) | fixed | wrong | `load` reads the time slot `09:00 -11` as an instant. | DocumentReaderTest |
@@ -322,9 +322,9 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [248](248-exact-shard-fills-relay-disks.md) | fixed | stall | With a second index, a long catch-up still fills the relays' disks, and never ends. | `readpoint_exact_shard_fills_relay_disks` |
 | [249](249-export-misses-late-definition.md) | fixed | wrong | `export` omits the changes of definitions beyond a stalled read point. | `operator_export_misses_late_definition` † |
 | [250](250-rollback-loses-added-region.md) | fixed | wrong | A region that a rolled-back home does not know meets `min_watermark` with the lost history. | `operator_min_watermark_after_rollback --added-region` |
-| [251](251-home-reboot-blocks-region.md) | fixed | stall | Caused by the fix of 208: after a reboot of home, one dead relay stops a region's reads. | `readpoint_dead_relay_after_home_power_loss` `readpoint_home_reboot_blocks_region` `readpoint_home_reboot_blocks_region --expired` |
+| [251](251-home-reboot-blocks-region.md) | fixed | stall | Caused by the fix of 208: after a reboot of home, one dead relay stops a region's reads. | `readpoint_dead_relay_after_home_power_loss` `readpoint_home_reboot_blocks_region` `readpoint_home_reboot_blocks_region --expired` `readpoint_home_reboot_blocks_region --two-regions` |
 | [253](253-load-reverts-canary-settings.md) | fixed | wrong | The export of a region that has not switched makes `load` revert a canary's settings. | `operator_load_reverts_canary_settings` |
-| [254](254-unmarked-rollback.md) | fixed | wrong | As 208, if the rolled-back home's first leader restarts before its election. | `readpoint_unmarked_rollback` |
+| [254](254-unmarked-rollback.md) | fixed | wrong | As 208, if the rolled-back home's first leader restarts before its election. | `readpoint_unmarked_rollback` `readpoint_unmarked_rollback --two-regions` |
 | [255](255-hung-follower-becomes-leader.md) | fixed | stall | A leader hands over to a follower whose store hangs. | `logdelay_hung_follower_becomes_leader` |
 | [256](256-delete-by-query-ignores-widened-field.md) | fixed | loss | A gap in the fix of 230: `_delete_by_query` misses values that the newer generation adds to an existing field. | AddedFieldTest |
 | [257](257-evicted-receipt-fails-write.md) | open | promise | A write fails at a change of leader if later receipts have displaced its own. Remaining: the outcome is unknown once home has discarded the result, beyond 32 MiB. | none; fixed part: `logfaults_restarted_leader_lacks_receipt --evicted` `logfaults_restarted_leader_lacks_receipt --evicted --restarted` |
@@ -339,7 +339,7 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [266](266-repeated-hour-and-filter-path.md) | fixed | wrong | A repeated local time in `Europe/London`, and an excluding `filter_path`, differ from OpenSearch. | `search_repeated_hour_and_filter_path_differ` |
 | [267](267-coalesced-expensive-update.md) | fixed | promise | Single writes wait for another client's small update of an expensive document. | `stress_request_delays_single_writes update` † |
 | [268](268-field-patterns-exhaust-heap.md) | fixed | crash | Field patterns expand to millions of clauses, and exhaust a gateway's heap. | `stress_field_patterns_exhaust_heap` |
-| [269](269-lagging-node-leads-after-rollback.md) | fixed | wrong | A log node that never restarted leads after a rollback of the others: a lost history meets `min_watermark`, or a deleted document is back. | `homelog_lagging_node_leads_after_rollback` `homelog_lagging_node_leads_after_rollback --forced` `homelog_lagging_node_leads_after_rollback --relays` |
+| [269](269-lagging-node-leads-after-rollback.md) | fixed | wrong | A log node that never restarted leads after a rollback of the others: a lost history meets `min_watermark`, or a deleted document is back. | `homelog_lagging_node_leads_after_rollback` `homelog_lagging_node_leads_after_rollback --forced` `homelog_lagging_node_leads_after_rollback --relays` `homelog_lagging_node_leads_after_rollback --two-regions` |
 | [270](270-abandoned-leader-excludes-restored-node.md) | fixed | stall | Caused by the fix of 128: the leader of an abandoned history excludes a restored log node. | `operator_abandoned_leader_excludes_restored_node` |
 | [271](271-stalled-stores-rotate-leadership.md) | fixed | stall | Caused by the fix of 224: while every store stalls, leadership rotates and writes stop. | `logdelay_every_store_stalls` |
 | [272](272-higher-term-blocks-rejoin.md) | fixed | stall | With one of five log nodes dead, a node with a later term than the leader stays out. | `homelog_higher_term_blocks_rejoin` |
@@ -371,10 +371,10 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [293](293-election-races-with-vote.md) | fixed | loss | An election can overwrite a stored vote, or win after it has ended. | ElectionLockTest |
 | [294](294-skipped-writes-are-silent.md) | fixed | wrong | `skip_writes_to_deleted` silently drops the edits of a feed that sends a delete and an upsert. | ApiContractIT |
 | [295](295-export-reads-log-of-restored-history.md) | fixed | loss | An export takes its end from a log of the restored history. | none |
-| [296](296-min-watermark-met-by-lost-history.md) | open | wrong | A cut-off region meets `min_watermark` with a lost history. Remaining: a bare number is still met after any restore, or if home's clock is behind that history. | `operator_min_watermark_met_by_lost_history --clock-set-back`; fixed part: `operator_min_watermark_met_by_lost_history --clock-set-back --epoch` |
-| [297](297-old-relay-disk-vouches-for-rollback.md) | open | wrong | A lagging relay and one on an old disk follow a rolled-back home. Remaining: a region that loses every relay with the lost writes follows the new history without a re-seed. | none; fixed part: RestoredHomeTest |
+| [296](296-min-watermark-met-by-lost-history.md) | open | wrong | A region meets `min_watermark` without its write, after a restore or in a lost history. Remaining: a cut-off region meets a bare number that both histories have used, which needs a clock that went back. | FreshnessDemandTest; fixed part: `operator_min_watermark_met_by_lost_history --clock-set-back` `operator_min_watermark_met_by_lost_history --clock-set-back --epoch` `core_restore_lowers_seq_no` |
+| [297](297-old-relay-disk-vouches-for-rollback.md) | open | wrong | A lagging relay and one on an old disk follow a rolled-back home. Remaining: a region in which no running relay or index node knows the lost writes follows the new history without a re-seed. | ServedHistoryTest; fixed part: RestoredHomeTest, ServedHistoryTest |
 | [298](298-emptied-nodes-start-new-history.md) | fixed | wrong | Emptied log nodes with an outdated `cluster.yaml` start a new history. | `operator_emptied_nodes_with_outdated_config --paused` |
-| [299](299-write-after-lost-disks-revives-document.md) | open | loss | After emptied or rolled-back log disks, a write before `load` revives a deleted document. Remaining: after rolled-back disks, new writes win over lost ones if the region that has those is cut off at first. | `operator_rollback_without_hold_loses_update`; fixed part: LostWriteDetectorTest |
+| [299](299-write-after-lost-disks-revives-document.md) | open | loss | After emptied or rolled-back log disks, a write before `load` revives a deleted document. Remaining: `load` names a document that was written before the region reported the loss, but does not merge it. | `operator_rollback_without_hold_loses_update`; fixed part: `operator_rollback_without_hold_loses_update --after-report` |
 | [300](300-slow-leader-stays-leader.md) | fixed | promise | A slow leader stays leader. | LeadershipPolicyTest, NodeFailureIT |
 | [301](301-batch-job-delays-sales.md) | fixed | promise | A batch job delays deletes by seconds and starves searches. | none |
 | [302](302-wan-bytes-jump.md) | fixed | promise | `wan_bytes` jumps after a change of leader. | RegionMonitorTest |
@@ -416,8 +416,8 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [469](469-abandoned-log-begins-write-hold.md) | fixed | stall | One log node with an abandoned disk begins a write hold. | `homelog_newer_disk_after_rollback_loses_writes` |
 | [480](480-restore-resets-voting-sets.md) | fixed | stall | A restore with `--replace-topology` reset the voting sets of surviving regions. | BackupTest |
 | [500](500-spares-elect-second-leader.md) | fixed | stall | After a move of home, spare log nodes with older logs elect a second leader. | LogMembershipTest |
-| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes, which are lost. Remaining: disks that name no other region, with a `cluster.yaml` as old, can still elect a second home. | none; fixed part: `homelog_old_home_restored_after_move` |
-| [540](540-hidden-field-outlasts-first-cutover.md) | open | leak | A region returns a newly hidden field for one replication lag after another's cutover. Remaining: a region that is cut off returns the field until it has caught up. | `security_lagging_region_returns_hidden_field --cut`; fixed part: RebuildTest |
+| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes, which are lost. Remaining: it still does if its disks and `cluster.yaml` name no other region, or if it reaches only a removed or rolled-back one. | TopologyGossipTest; fixed part: `homelog_old_home_restored_after_move` |
+| [540](540-hidden-field-outlasts-first-cutover.md) | fixed | leak | A connected region returns a newly hidden field after another's cutover, or any region after the acknowledgement of the mapping. | `security_lagging_region_returns_hidden_field --cut`, RebuildTest, GatewayRoleTest |
 | [650](650-recover-skips-region-with-log-node.md) | fixed | loss | `recover` continues without a region that has a log node and the last writes. | `operator_recover_skips_region` |
 | [660](660-quantization-loses-neighbors.md) | fixed | wrong | Quantized vectors could miss almost every neighbor beside an outlier, in tight clusters, or for a short query. | VectorRecallTest |
 | [661](661-position-outlasts-alias-move.md) | fixed | wrong | `_changes?after_seq_no` through a moved alias omits changes. | ChangeFeedIT |
@@ -440,7 +440,7 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [842](842-more-like-this-ignores-exhausted-budget.md) | fixed | wrong | `more_like_this` finds nothing for a document with millions of values. |  |
 | [843](843-aggregation-named-more-like-this.md) | fixed | promise | An aggregation named `more_like_this` cannot contain that query. |  |
 | [844](844-nested-object-ignores-deadline.md) | fixed | stall | A `nested` query does not check its deadline within an object. |  |
-| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with one old and one empty relay disk, and its watermark falls. The fault model excludes that, but the manual said "any disks", and is corrected. Remaining: two old disks, or an old and an empty one while home is unreachable. | `readpoint_old_and_empty_relay_disks` |
+| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with two old or empty relay disks, and its watermark falls. Remaining: it still falls if no index node knows the later point, and home is unreachable or had no report of it. | `readpoint_old_and_empty_relay_disks`; fixed part: `readpoint_old_and_empty_relay_disks --connected` `readpoint_old_and_empty_relay_disks --connected --both-old` |
 
 ## Found in 0.4.0 or since
 
@@ -474,15 +474,15 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [895](895-newer-export-loses-during-hold.md) | fixed | loss | During a hold, an older export's rows win over a newer one's. | ExportTargetTest |
 | [896](896-log-export-stops-at-corrupt-entry.md) | fixed | loss | `export --data-dir` ends at a corrupt entry with exit code 0, and lacks 16 of 20 writes. | HomeRoleTest |
 | [897](897-replaced-home-serves-backup.md) | fixed | wrong | After the documented restore, home's region serves deleted listings as fresh for the whole hold. | WriteHoldReadTest, CandidateSelectorTest, BackupIT |
-| [898](898-recover-omits-deleted-indexes.md) | open | loss | Deleted indexes lose their later writes or vanish, and a purged one returns. Remaining: `export` and `load` by hand do not cover deleted indexes. | CatalogRecoveryTest, BackupIT |
+| [898](898-recover-omits-deleted-indexes.md) | open | loss | Deleted indexes lose their later writes or vanish, and a purged one returns. Remaining: `export --data-dir` omits the writes of an index that the fenced home has deleted. | LogNodeExportTest; fixed part: CatalogRecoveryTest, ExportTargetTest, BackupIT |
 | [899](899-recover-reverts-canary-region.md) | fixed | leak | A canary region reverts, and returns its hidden field. | CatalogRecoveryTest |
 | [900](900-export-lacks-indexing-version.md) | fixed | loss | The indexing version is not exported: saved documents are rejected, or a rebuild is silently undone. | CatalogRecoveryTest |
 | [901](901-recover-fails-after-in-place-change.md) | fixed | stall | After a synonym edit or a new field, `recover` fails, and all writes stay refused. | CatalogRecoveryTest, BackupIT |
 | [902](902-recover-refused-in-old-region.md) | fixed | stall | It fails through every region, with a false reason, while the survivor runs 0.3.0. | RecoverCommandTest |
 | [903](903-load-keeps-removed-threshold.md) | fixed | promise | A removed slow log threshold returns. | ExportTargetTest |
 | [904](904-fence-takes-only-direct-link.md) | fixed | loss | The fence takes only the direct link, so an old home that reconnects through a third region keeps confirming writes. | TopologyGossipTest, LogMembershipTest |
-| [905](905-two-homes-lose-saved-update.md) | open | loss | Both homes confirm writes during the cut, and `load` rejects the old home's `sold`. | `operator_two_homes_lose_saved_update` |
-| [906](906-newer-index-loses-identity.md) | open | loss | An index that is newer than the backup loses its identity: a delete is lost, or two indexes merge. Remaining: a fenced node's export still merges into another index of that name, if home has purged the recovered copy or a client created it before `recover`. | CatalogRecoveryTest, ExportTargetTest |
+| [905](905-two-homes-lose-saved-update.md) | open | loss | Both homes confirm writes during the cut, and `load` rejects the old home's `sold`. Remaining: after an interrupted load, the next one names a changed document instead of merging it. | LogNodeExportTest; fixed part: `operator_two_homes_lose_saved_update` |
+| [906](906-newer-index-loses-identity.md) | fixed | loss | An index that is newer than the backup loses its identity: a delete is lost, or two indexes merge. | CatalogRecoveryTest, ExportTargetTest |
 | [907](907-restarted-old-home-never-rejoins.md) | fixed | stall | An old home that restarts during the cut never joins the new one. | TopologyGossipTest |
 | [908](908-pipeline-skips-changes.md) | fixed | loss | The documented `tidemark changes` pipeline skips 280 of 300 deletes after a stop. | `changes_pipeline_crash_skips_changes` ChangesCommandTest, ChangeFeedIT |
 | [909](909-listing-restart-misses-deletes.md) | fixed | wrong | A restart or a cutover during `--from-start` misses deletes for good. | `changes_from_start_restart_misses_deletes` ChangeFeedIT |
@@ -494,14 +494,14 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [915](915-migration-rounds-null-value.md) | fixed | wrong | The migration guide rounds a large `null_value`. | MigrationGuideTest |
 | [916](916-rejected-row-blocks-outbox.md) | fixed | stall | One rejected row stops the PostgreSQL feed for good. | ClientExamplesIT |
 | [917](917-listing-refuses-large-documents.md) | fixed | promise | `--from-start` cannot print documents of 60 kB. | ChangeFeedIT |
-| [918](918-disk-replacement-shortens-retention.md) | open | promise | Replacing the relays' disks one at a time expires cursors within retention. Remaining: an emptied log node that is alone in its region copies no retained log. | RetainedLogCopyTest, RelayLogReadTest |
+| [918](918-disk-replacement-shortens-retention.md) | fixed | promise | Replacing the relays' disks one at a time expires cursors within retention. | RetainedLogCopyTest, ReadinessMonitorTest, RelayLogReadTest |
 | [919](919-distance-sort-refuses-ignore-unmapped.md) | fixed | promise | Hibernate's sort by distance gets 400. | SortValuesTest |
-| [920](920-revoked-key-waiting-write.md) | open | loss | A write or `DELETE /index` that waits for a leader executes over 10 s after its key's revocation. Remaining: a write that has reached a paused or unreachable leader can still be saved within its timeout. | RoutingHomeClientTest, CatalogChangeResendTest, WriteForwarderTest, BulkRefusalOrderTest |
+| [920](920-revoked-key-waiting-write.md) | fixed | loss | A write or `DELETE /index` that waits for a leader executes over 10 s after its key's revocation. | RoutingHomeClientTest, CatalogChangeResendTest, WriteForwarderTest, BulkRefusalOrderTest, WriteLeaseTest |
 | [921](921-template-copies-hidden-field.md) | fixed | leak | A template's `copy_to` gives a `read` key a hidden, unmapped field. | HiddenFieldsTest, RebuildTest |
-| [922](922-script-error-reveals-hidden-number.md) | open | leak | Script errors give a `write` key the exact value of a hidden number. Remaining: a `write` key can bisect a hidden number by whether an increment overflows, and the change feed can confirm a guess. | ScriptedUpdateTest |
-| [923](923-removed-node-keeps-access.md) | open | leak | A removed node's certificate keeps full access. | `security_removed_node_keeps_access` |
-| [924](924-empty-key-file-revokes-keys.md) | open | stall | An `api-keys.txt` that is empty during a copy revokes every key. Remaining: a copy that pauses exactly at the end of a line revokes the later keys until it ends. | KeyReloadTest |
-| [925](925-errors-repeat-control-characters.md) | fixed | promise | Commands print control characters of their input, and echo a key in a refused `--url`. | ErrorOutputTest |
+| [922](922-script-error-reveals-hidden-number.md) | fixed | leak | Script errors give a `write` key the exact value of a hidden number. The status of an increment, the change feed and a repeated write confirm guesses. | ScriptedUpdateTest, UpdateRoleTest |
+| [923](923-removed-node-keeps-access.md) | open | leak | A removed node's certificate keeps full access. Remaining: after a removal before cluster version 0.5, or one that a restore has forgotten. | MembershipTest, CatalogRecoveryTest; fixed part: `security_removed_node_keeps_access`, TransportTlsTest, RaftTlsTest |
+| [924](924-empty-key-file-revokes-keys.md) | open | stall | An `api-keys.txt` that is empty or partial during a copy revokes keys. Remaining: a paused copy of a file without the comment lines that `init` now writes. | KeyReloadTest |
+| [925](925-errors-repeat-control-characters.md) | fixed | promise | Commands print control characters of their input, and echo a key in a refused `--url`. | ErrorOutputTest DocumentOutputTest |
 | [926](926-distinct-terms-crash-loop.md) | fixed | crash | Saved documents with many distinct terms end every node, again at each restart. | OversizedBuffersTest |
 | [927](927-nested-tokens-crash-loop.md) | fixed | crash | So do saved documents with many nested tokens. | OversizedBuffersTest |
 | [928](928-nested-clauses-exhaust-heap.md) | fixed | crash | One search with many `nested` clauses ends index nodes, also with 4 GB. | NestedMemoryTest |
@@ -513,35 +513,35 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [934](934-json-keys-exhaust-heap.md) | fixed | crash | Long, distinct JSON keys stay in Jackson's symbol table, and end gateways or log nodes. | NameBoundedJsonFactoryTest |
 | [935](935-attribute-path-scan-stalls-writes.md) | fixed | stall | One update of a dotted counter stops all writes for 27 s. | AttributePatchTest |
 | [936](936-script-statements-stall-writes.md) | fixed | stall | Scripts of 32 statements on a large document stop them for 10 s. | ExpensiveWriteTest |
-| [937](937-synonym-change-blocks-transport.md) | open | stall | The first search after a synonym edit compiles on the transport's thread, and the node counts as down. | `stress_synonym_change_blocks_transport` |
-| [938](938-icu-definition-stalls-region.md) | open | stall | ICU sets escape the step limit, and stall every index for 14 s. | `stress_icu_definition_stalls_region` |
-| [939](939-nested-patterns-outlast-timeout.md) | open | stall | Field patterns inside `nested` ignore the timeout. | `stress_nested_patterns_outlast_timeout` |
+| [937](937-synonym-change-blocks-transport.md) | fixed | stall | The first search after a synonym edit compiles on the transport's thread, and the node counts as down. | `stress_synonym_change_blocks_transport` |
+| [938](938-icu-definition-stalls-region.md) | fixed | stall | ICU sets escape the step limit, and stall every index for 14 s. | `stress_icu_definition_stalls_region` |
+| [939](939-nested-patterns-outlast-timeout.md) | fixed | stall | Field patterns inside `nested` ignore the timeout. | `stress_nested_patterns_outlast_timeout` |
 | [940](940-repeated-scroll-leaks-points.md) | fixed | stall | A scroll with `max_lag` leaks points in time, until the region refuses all. | RepeatedReadTest |
 | [941](941-repeated-read-keeps-memory.md) | fixed | stall | An `_msearch` beside an unavailable index takes all request memory, and other clients get 429. | RepeatedReadTest |
-| [942](942-cut-link-and-dead-node-elect-no-leader.md) | open | stall | With 2+2+1, one dead node and one cut link leave a connected majority without a leader. | `homelog_cut_link_and_dead_node_elect_no_leader` |
-| [943](943-spare-with-later-term-blocks-drain.md) | open | stall | After a power loss, a spare or joining node has a later term, and is never admitted. | `homelog_spare_with_later_term_blocks_drain` `homelog_joining_node_with_later_term_stays_out` |
-| [944](944-failed-disk-is-never-replaced.md) | open | stall | A node whose disk has failed is never replaced. | `homelog_failed_disk_is_never_replaced` |
-| [945](945-added-log-node-gives-home-half.md) | open | stall | `cluster add` turns 2+2+1 into 3+2+1, which does not survive the loss of home. | `operator_added_log_node_gives_home_half` |
-| [946](946-home-loss-during-replacement-blocks-move.md) | open | stall | After the loss of home during a replacement, `move-home` does not end. | `homelog_home_loss_during_replacement_blocks_move` |
-| [947](947-split-votes-delay-failover.md) | open | promise | The loss of home can take over 3 s. The control has failed too, at 3.5 s and 50% CPU. | `homelog_split_votes_delay_failover` |
+| [942](942-cut-link-and-dead-node-elect-no-leader.md) | fixed | stall | With 2+2+1, one dead node and one cut link leave a connected majority without a leader. | LogElectionTest, `homelog_cut_link_and_dead_node_elect_no_leader` |
+| [943](943-spare-with-later-term-blocks-drain.md) | fixed | stall | After a power loss, a spare or joining node has a later term, and is never admitted. | LogMembershipTest, `homelog_spare_with_later_term_blocks_drain` `homelog_joining_node_with_later_term_stays_out` |
+| [944](944-failed-disk-is-never-replaced.md) | fixed | stall | A node whose disk has failed is never replaced. | FailedDiskTest, DiskProbeTest, ZonePlacementTest, `homelog_failed_disk_is_never_replaced` |
+| [945](945-added-log-node-gives-home-half.md) | fixed | stall | `cluster add` turns 2+2+1 into 3+2+1, which does not survive the loss of home. | HomeMoveTest, PlacementHealthTest, `operator_added_log_node_gives_home_half` |
+| [946](946-home-loss-during-replacement-blocks-move.md) | fixed | stall | After the loss of home during a replacement, `move-home` does not end. | LeaderConnectivityTest, RoutingHomeClientTest, `homelog_home_loss_during_replacement_blocks_move` |
+| [947](947-split-votes-delay-failover.md) | fixed | promise | The loss of home can take over 3 s, after split votes. | MemberGuardTest, `homelog_split_votes_delay_failover` † |
 | [948](948-reboot-during-cut-stops-writes.md) | open | stall | A power loss of home during a cut stops writes. 0.3.0 resumed. | `homelog_reboot_during_cut_stops_writes` |
-| [949](949-index-creation-excludes-cut-off-region.md) | open | stall | Creating the only index raises the cluster version past a cut-off region of 0.3.0. | `upgrade_index_creation_excludes_cut_off_region` |
+| [949](949-index-creation-excludes-cut-off-region.md) | fixed | stall | Creating the only index raises the cluster version past a cut-off region of 0.3.0. | ClusterVersionTest, `upgrade_index_creation_excludes_cut_off_region` |
 | [950](950-unreadable-commit-state-never-heals.md) | fixed | stall | One bad sector in `commit.state` keeps a replica failed for good. | DiskErrorTest |
-| [951](951-point-in-time-fails-during-move.md) | open | stall | Scrolls, points in time and writes by query get 503 while a shard moves. | `region_point_in_time_fails_during_move` |
+| [951](951-point-in-time-fails-during-move.md) | fixed | stall | Scrolls, points in time and writes by query get 503 while a shard moves. | ScrollTest, StatsRoutesTest, `region_point_in_time_fails_during_move` |
 | [952](952-definition-change-blocks-restart-in-catch-up.md) | open | stall | After a restart in a catch-up, an index whose definition changed gets 503 until it ends. | `readpoint_definition_change_blocks_restart_in_catch_up` |
 | [953](953-restore-beside-hung-disk-stalls-region.md) | open | stall | Restoring an index beside a hung disk stalls every index for 10 s. | `readpoint_restore_beside_hung_disk_stalls_region` |
-| [954](954-power-loss-during-replacement-stops-reads.md) | open | stall | A cut-off region that loses power during a relay's replacement serves nothing. Simulation seed 2000703633 shows it too. | `storage_power_loss_during_replacement_stops_reads` |
+| [954](954-power-loss-during-replacement-stops-reads.md) | fixed | stall | A cut-off region that loses power during a relay's replacement serves nothing. | `storage_power_loss_during_replacement_stops_reads` |
 | [955](955-query-conflicts-with-unread-attribute.md) | fixed | promise | With four query types, an increment of an unread counter ends a write by query with 409. | QueryFieldsTest |
 | [956](956-readded-region-lowers-generation.md) | fixed | promise | A region's generation falls when it is removed and added again. | CanaryRegionTest |
-| [957](957-slow-log-omits-searches.md) | open | promise | The slow log omits every `_msearch`, and searches whose client has left. | `monitoring_slow_log_omits_searches` |
-| [958](958-slow-searches-omit-recent.md) | open | promise | `/_slow_searches` is empty although a recent search was slow. | `monitoring_slow_searches_omit_recent` |
-| [959](959-no-leader-alert-fires-with-leader.md) | open | promise | The alert "every write fails" fires when one gateway dies. | `monitoring_no_leader_alert_fires_with_leader` |
-| [960](960-status-page-search-fails-on-nested.md) | open | promise | The status page's search fails on an index with a nested field. | `monitoring_status_page_search_fails_on_nested` |
-| [961](961-cancel-drain-refuses-drained-node.md) | open | promise | `cancel-drain` gets 400 once `drain` has returned. | `operator_cancel_drain_refuses_drained_node` |
-| [962](962-command-refuses-documented-options.md) | open | promise | `rebuild` refuses `--setting sort=null`, and options beside `--file`. | `rebuild_command_refuses_documented_options` |
+| [957](957-slow-log-omits-searches.md) | fixed | promise | The slow log omits every `_msearch`, and searches whose client has left. | `monitoring_slow_log_omits_searches`, GatewayRoleTest |
+| [958](958-slow-searches-omit-recent.md) | fixed | promise | `/_slow_searches` is empty although a recent search was slow. | `monitoring_slow_searches_omit_recent`, SlowestSearchesTest |
+| [959](959-no-leader-alert-fires-with-leader.md) | fixed | promise | The alert "every write fails" fires when one gateway dies. | `monitoring_no_leader_alert_fires_with_leader`, MonitoringIT |
+| [960](960-status-page-search-fails-on-nested.md) | fixed | promise | The status page's search fails on an index with a nested field. | `monitoring_status_page_search_fails_on_nested`, MonitoringIT |
+| [961](961-cancel-drain-refuses-drained-node.md) | fixed | promise | `cancel-drain` gets 400 once `drain` has returned. | HomeMoveTest, `operator_cancel_drain_refuses_drained_node` |
+| [962](962-command-refuses-documented-options.md) | fixed | promise | `rebuild` refuses `--setting sort=null`, and options beside `--file`. | `rebuild_command_refuses_documented_options`, RebuildCommandTest |
 | [963](963-factor-of-nested-path.md) | fixed | promise | `field_value_factor` of a `nested` path gets 500, and reads internal fields. | NestedScoreTest |
 | [964](964-price-change-moves-document.md) | open | promise | After the upgrade, a first price change can move a document in `_doc` order. | `upgrade_price_change_moves_document` |
-| [965](965-health-reports-version-before-reads.md) | open | promise | Health shows version 0.4 before that gateway accepts its features. | `upgrade_health_reports_version_before_reads` |
+| [965](965-health-reports-version-before-reads.md) | fixed | promise | Health shows version 0.4 before that gateway accepts its features. | `upgrade_health_reports_version_before_reads`, GatewayRoleTest |
 | [966](966-nested-exists-omits-objects.md) | fixed | loss | `exists` of an object inside `nested` omits matches, and a delete by query removes them. | NestedQueryTest |
 | [967](967-restore-revives-strict.md) | fixed | loss | Restoring an index with a held region revives `dynamic: strict` and a forbidden rollback. A delete by query then removes a non-match. | CanaryRegionTest |
 | [968](968-retried-delete-removes-relisting.md) | fixed | loss | A retried versioned delete, which the manual calls safe, removes a confirmed relisting. 0.3.0 answered 409. | FeedReplayTest, WriteRulesTest |
@@ -554,46 +554,66 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [975](975-recover-omits-cluster-settings.md) | fixed | promise | Cluster settings revert without a message, and a region loses a copy. | CatalogRecoveryTest, RecoveryPlanTest |
 | [976](976-fence-misses-added-log-nodes.md) | fixed | loss | Log nodes that are newer than the backup are never fenced, and both homes can be green. | TopologyGossipTest, LogMembershipTest |
 | [977](977-load-null-row-deletes-document.md) | fixed | loss | A `load` row with `"_source": null` deletes a document that the API wrote. 0.3.0 rejected the row. | WriteRulesTest |
-| [978](978-new-path-in-many-indexes-stalls-writes.md) | open | stall | One bulk with a new key in 200 indexes stops them for 37 s. | `stress_new_path_in_many_indexes_stalls_writes` |
+| [978](978-new-path-in-many-indexes-stalls-writes.md) | fixed | stall | One bulk with a new key in 200 indexes stops them for 37 s. | `stress_new_path_in_many_indexes_stalls_writes` ExpensiveWriteTest |
 | [979](979-transient-read-error-deletes-commit.md) | fixed | stall | One transient read error deletes the only intact commit. | DiskErrorTest |
 | [980](980-failed-sync-retried-by-second-commit.md) | fixed | stall | A second commit repeats a failed sync, and counts as durable. | DiskErrorTest |
 | [981](981-lost-home-hides-received-writes.md) | open | promise | A region that loses home hides writes that it has received. | `readpoint_lost_home_hides_received_writes` |
 | [982](982-query-omits-min-watermark.md) | fixed | promise | Writes by query return no `X-Tidemark-Min-Watermark`. | DeleteByQueryTest |
 | [1000](1000-counter-starves-deferred-update.md) | fixed | stall | A view counter starves every other update of a listing with expensive analysis. | ExpensiveWriteTest |
-| [1001](1001-setting-acknowledged-before-served.md) | open | promise | `PUT _settings` is acknowledged before the region serves it. | `readpoint_setting_acknowledged_before_served` |
+| [1001](1001-setting-acknowledged-before-served.md) | fixed | promise | `PUT _settings` is acknowledged before the region serves it. | `readpoint_setting_acknowledged_before_served`, GatewayRoleTest |
 | [1002](1002-month-retention-purges-after-minute.md) | fixed | loss | `deleted_retention: 1M` purges a deleted index after a minute. | MonthUnitTest |
 | [1003](1003-cumulative-patch-overloads-link.md) | fixed | promise | A job of increments overloads a link, because flow control ignores the size of their records. | AttributeUpdateCostTest |
-| [1010](1010-abandoned-bulk-revives-deleted.md) | open | loss | An abandoned bulk executes after the feed's later, confirmed delete. Remaining: a killed or cut-off gateway cancels nothing. | `feed_abandoned_bulk_revives_deleted --kill-gateway` BulkRefusalOrderTest, DeleteByQueryTest |
+| [1010](1010-abandoned-bulk-revives-deleted.md) | open | loss | An abandoned bulk executes after the feed's later, confirmed delete. Remaining: for about 100 ms, an abandoned write can replace a later one; a delete only if its request had met another delete (WriteLeaseTest). | none; fixed part: `feed_abandoned_bulk_revives_deleted` `feed_abandoned_bulk_revives_deleted --kill-gateway` † |
 | [1011](1011-load-merges-rows-without-id.md) | fixed | loss | `load` merges the rows whose id is `NULL` or a rounded number. | SourceConverterTest |
 | [1012](1012-load-rounds-numbers.md) | fixed | wrong | `load` saves rounded numbers. | SourceConverterTest |
 | [1013](1013-load-moves-year-to-future.md) | fixed | wrong | `--date-format dd.MM.yy` reads 99 as 2099. | SourceConverterTest |
-| [1014](1014-stop-drops-waiting-consumers.md) | open | promise | A stopping gateway drops a waiting request without a response. Remaining: a request for health that waits longer than 15 s. | GatewayRoleTest |
+| [1014](1014-stop-drops-waiting-consumers.md) | fixed | promise | A stopping gateway drops a waiting request without a response. | GatewayRoleTest |
 | [1015](1015-load-ignores-gzip-member.md) | fixed | loss | `load` exits with 0 after half of a damaged gzip file. | DocumentReaderTest |
-| [1016](1016-repeated-page-gets-413.md) | fixed | promise | A repeated page of changes keeps its memory, and gets 413. | PageReservationTest |
-| [1020](1020-recover-skips-gap-of-lagging-region.md) | open | loss | `recover --allow-missing-deletes` discards writes that a reachable region serves. Remaining: an `export` by hand, while home is down, names no region that serves more. | IndexExportTest |
-| [1021](1021-recover-omits-writes-during-reseed.md) | open | loss | `recover` omits the writes that were saved during an unfinished re-seed. Remaining: the writes of a re-seed's first seconds cannot be exported; `recover` says so. | IndexExportTest, HistoryTest |
+| [1016](1016-repeated-page-gets-413.md) | fixed | promise | A repeated page of changes keeps its memory, and gets 413. | PageReservationTest, ChangePollTest |
+| [1020](1020-recover-skips-gap-of-lagging-region.md) | fixed | loss | `recover --allow-missing-deletes` discards writes that a reachable region serves. | IndexExportTest, RegionEvidenceTest |
+| [1021](1021-recover-omits-writes-during-reseed.md) | open | loss | `recover` omits the writes that were saved during an unfinished re-seed. Remaining: those that only a region has which returned over 60 s after the re-seed. | RelayTreeTest; fixed part: IndexExportTest, HistoryTest |
 | [1022](1022-recover-fails-during-home-backfill.md) | fixed | stall | `recover` fails while the restored home's region backfills. | RegionEvidenceTest |
 | [1023](1023-recover-drops-announced-filter.md) | fixed | leak | `recover` drops a rebuild whose `_source` filter every region applies. | CatalogRecoveryTest, CanaryRegionTest |
 | [1024](1024-repeated-recover-ends-hold.md) | fixed | loss | A repeated `recover` ends the hold without its exports. | RegionEvidenceTest |
 | [1030](1030-unchanged-updates-stall-writes.md) | fixed | stall | A bulk of `noop` updates on a large document stops all writes. | ExpensiveWriteTest |
 | [1060](1060-feed-unavailability-promises.md) | fixed | promise | `changes` does not retry a gateway at its start. | ChangesCommandTest |
-| [1061](1061-load-misreads-dates.md) | open | wrong | `load` sends a date without separators as epoch milliseconds. Remaining: a JSON number such as 20240131 is read as epoch milliseconds. | SourceConverterTest |
-| [1100](1100-listed-neighbors-multiply-cpu.md) | fixed | stall | After the fix of 885, listed neighbors cost six times an exact scan. | NeighborConsistencyTest, VectorSearchTest |
+| [1061](1061-load-misreads-dates.md) | fixed | wrong | `load` sends a date without separators as epoch milliseconds. | SourceConverterTest |
+| [1100](1100-listed-neighbors-multiply-cpu.md) | fixed | stall | After the fix of 885, listed neighbors cost six times an exact scan. | ListedNeighborsTest, NeighborConsistencyTest, VectorSearchTest |
 | [1101](1101-stored-minutes-overflow-as-months.md) | fixed | promise | After the fix of 1002, a stored retention overflows. | MonthUnitTest |
-| [1102](1102-stop-word-acronym-hides-title.md) | open | wrong | The synonym of a stop word is required in place of the query's own word. Remaining: a synonym of one word. | PhraseGraphTest |
-| [1103](1103-scaled-histogram-fine-interval.md) | fixed | wrong | A histogram interval finer than the scale shifts values. | RankingTest |
+| [1102](1102-stop-word-acronym-hides-title.md) | fixed | wrong | The synonym of a stop word is required in place of the query's own word, and a synonym that is a stop word makes that word optional. | PhraseGraphTest |
+| [1103](1103-scaled-histogram-fine-interval.md) | fixed | wrong | A histogram interval finer than the scale shifts values. | RankingTest HistogramKeysTest |
 | [1110](1110-cleared-path-error-confirms-hidden-value.md) | fixed | leak | After the fix of 288, an error confirms a guess of a hidden value. | ScriptedUpdateTest |
 | [1111](1111-dotted-key-moved-into-null.md) | fixed | loss | After the fix of 288, a dotted key that was moved into a null is erased. | PartialUpdateTest, ScriptedUpdateTest, DottedPathResolverTest |
 | [1112](1112-object-assignment-refused.md) | fixed | promise | After the fix of 288, a script's assignment is refused beside a longer key. | ScriptedUpdateTest |
-| [1120](1120-restored-home-resumes-rebuild.md) | open | leak | A restored home finishes the backup's aborted rebuild during the hold, and a hidden field returns. | `operator_restored_home_resumes_rebuild` |
-| [1121](1121-recover-keeps-ended-rebuild.md) | open | stall | `recover` does not repeat an abort or the deletion of a previous generation, so home rejects saved documents and the hold stays. | `operator_recover_keeps_ended_rebuild` |
-| [1140](1140-replayed-feed-revives-deleted-across-upgrade.md) | open | wrong | Across the upgrade from 0.4.0, a replayed feed revives a deleted listing. Remaining: an id that was deleted before cluster version 0.5. | `upgrade_replayed_feed_revives_deleted` WriteRulesTest |
-| [1141](1141-stopped-consumer-outlives-lock.md) | fixed | wrong | A consumer of `changes --exec` outlives its lock. | `changes_stopped_consumer_outlives_lock` |
-| [1142](1142-trigger-needs-update-privilege.md) | fixed | wrong | After the fix of 911, the PostgreSQL trigger needs the UPDATE privilege, and records a delete under a row policy. | `postgresql_trigger_needs_update_privilege` |
-| [1143](1143-gzip-bulk-drops-later-member.md) | open | loss | A gzipped bulk whose later member has a damaged header gets 200 without its later items. | `writes_gzip_bulk_drops_later_member` |
-| [1144](1144-accepts-rounded-copies-and-null-ids.md) | open | wrong | `load` saves a fraction that an integer sub-field or `copy_to` target truncates. | `load_accepts_rounded_copies_and_null_ids` |
-| [1145](1145-accepts-rounded-copies-and-null-ids.md) | open | loss | `load` merges rows whose id is `NaN`, `Null`, `#REF!`, or `"NULL"` in NDJSON. | `load_accepts_rounded_copies_and_null_ids --ids` |
-| [1150](1150-local-up-fails-during-write-hold.md) | open | stall | After the fix of 350, `local up` fails on a restored home that holds writes. | |
+| [1120](1120-restored-home-resumes-rebuild.md) | fixed | leak | A restored home finishes the backup's aborted rebuild during the hold, and a hidden field returns. | `operator_restored_home_resumes_rebuild` `operator_restored_home_resumes_rebuild --finish` |
+| [1121](1121-recover-keeps-ended-rebuild.md) | fixed | stall | `recover` does not repeat an abort or the deletion of a previous generation, so home rejects saved documents and the hold stays. | `operator_recover_keeps_ended_rebuild` `operator_recover_keeps_ended_rebuild --abort` |
+| [1140](1140-replayed-feed-revives-deleted-across-upgrade.md) | open | wrong | Across the upgrade from 0.4.0, a replayed feed revives a deleted listing. Remaining, and argued impossible: an id that was deleted under 0.3.0, or before the next new index, rebuild or leader (WriteRulesTest). | none; fixed part: `upgrade_replayed_feed_revives_deleted` |
+| [1141](1141-stopped-consumer-outlives-lock.md) | fixed | wrong | A consumer of `changes --exec` outlives its lock. | `changes_stopped_consumer_outlives_lock` ChangesCommandTest |
+| [1142](1142-trigger-needs-update-privilege.md) | fixed | wrong | After the fix of 911, the PostgreSQL trigger needs the UPDATE privilege, and records a delete under a row policy. | `postgresql_trigger_needs_update_privilege` ClientExamplesIT |
+| [1143](1143-gzip-bulk-drops-later-member.md) | fixed | loss | A gzipped bulk whose later member has a damaged header gets 200 without its later items. | `writes_gzip_bulk_drops_later_member` HttpServerTest |
+| [1144](1144-accepts-rounded-copies-and-null-ids.md) | fixed | wrong | `load` saves a fraction that an integer sub-field or `copy_to` target truncates. | `load_accepts_rounded_copies_and_null_ids` SourceConverterTest |
+| [1145](1145-accepts-rounded-copies-and-null-ids.md) | fixed | loss | `load` merges rows whose id is `NaN`, `Null`, `#REF!`, or `"NULL"` in NDJSON. | `load_accepts_rounded_copies_and_null_ids --ids` SourceConverterTest |
+| [1150](1150-local-up-fails-during-write-hold.md) | fixed | stall | After the fix of 350, `local up` fails on a restored home that holds writes. | `operator_move_home_lowers_watermark` |
+| [1200](1200-alias-move-leaks-reservation.md) | fixed | stall | An alias move leaks a document's reservation, and writes stop. | ExpensiveWriteTest |
+| [1201](1201-oversized-documents-during-rebuild.md) | open | crash | During a rebuild, oversized nested documents exhaust a heap of 512 MB, again at each restart. | `stress_oversized_documents_during_rebuild --nested --heap 512m` |
+| [1220](1220-second-changes-run-applies-outdated-page.md) | fixed | wrong | A second `changes` with the same cursor file leaves a deleted listing in the copy. | ChangesCommandTest |
+| [1221](1221-trigger-reads-temporary-table.md) | fixed | wrong | The PostgreSQL trigger reads a session's temporary table in place of `listings`. | ClientExamplesIT |
+| [1222](1222-load-reads-compact-dates-as-1970.md) | fixed | wrong | `load` saves compact dates as epoch milliseconds under a `format` with `epoch_millis`. | SourceConverterTest |
+| [1223](1223-cursor-of-replaced-cluster-is-current.md) | fixed | wrong | A cursor of a cluster that was created again counts as caught up. | ChangeCursorTest |
+| [1224](1224-load-drops-row-after-null-row.md) | fixed | loss | `load` drops a row that follows a null row of the same id and version. | SourceConverterTest |
+| [1225](1225-load-alters-keyword-during-rebuild.md) | fixed | wrong | During a rebuild between a string and a number, `load` rewrites the text. | LoadRetryTest |
+| [1226](1226-search-accepts-internal-knn-parameters.md) | fixed | promise | A client can send the internal `_neighbors` and `_exact` of `knn`. | InternalNeighborParametersTest |
+| [1240](1240-derived-delete-revives-listing.md) | fixed | wrong | A delete that `--allow-missing-deletes` derives keeps the backup's external version, so a replay revives the listing. | LostDeleteTest |
+| [1241](1241-recover-accepts-older-backup.md) | fixed | loss | `recover --allow-missing-deletes` accepts an older backup than the restored one, and deleted listings return. | IndexExportTest, ExportTargetTest |
+| [1242](1242-added-region-misses-new-home.md) | fixed | stall | After `restore --home`, `recover` awaits a region that is newer than the backup and cannot find the new home. | RegionEvidenceTest, IndexExportTest |
+| [1243](1243-abandoned-restore-fences-old-home.md) | open | stall | A restore in another region that is abandoned during its hold fences the intact home. | `operator_abandoned_restore_fences_old_home` |
+| [1260](1260-recovery-removes-written-index.md) | fixed | loss | During a write hold that began late, a recovery deletes an index that clients have written since. | ExportTargetTest |
+| [1261](1261-second-load-reverts-later-write.md) | fixed | loss | After a load without the directories of `recover`, the next one merges a row again over a later write. | BackupIT |
+| [1280](1280-load-converts-for-rebuild-target.md) | fixed | wrong | During a rebuild from `keyword` to a number, `load` alters the text. | SourceConverterTest |
+| [1281](1281-load-rejects-point-and-nested-columns.md) | fixed | promise | `load` rejects every CSV row with columns of a `geo_point` or a `nested` field. | SourceConverterTest |
+| [1290](1290-limits-reveal-size-of-hidden-values.md) | open | leak | The status of an update tells a `write` key the total size of a document's hidden values, and whether some hidden keys exist. | ScriptedUpdateTest |
+| [1341](1341-restarted-region-refuses-reads-during-hold.md) | fixed | stall | Caused by the fix of 860: a region that restarts without its markers answers 503 for the whole write hold. | `readpoint_power_loss_during_hold_stops_reads` |
+| [1360](1360-distant-bulk-starves-beside-deletes.md) | fixed | stall | After the fix of 1010, a distant bulk waits one round trip for each recently deleted id, and ends with 429. | WriteLeaseTest |
 
 ## Limits for which no fix is known
 
