@@ -11,3 +11,5 @@
 **Test.** `RowMergeTest`; `BackupIT.recoversTheWritesAfterABackupInOneCommand`; `operator_two_homes_lose_saved_update`, unchanged.
 
 **Cost.** The catalog has `lastRecovery`. A merged row takes one read at the leader and one conditional write, and each 64 MB of such rows one pass over the recovered export. The backup and the exports must be kept until the old home's writes are loaded; without them, `load` rejects those rows and says what it lacks.
+
+**Second reading,** by an independent model. Open. After an interrupted first load, or one without the directories, a counter update makes the next load reject `sold`: the original symptom. `lateLoadSeqNo` covers the whole index, also rows that no load has reached. Left to try: record which rows were merged. 1340 and 1342 are separate. `LogNodeExportTest.mergesARowWithACounterUpdateAfterAnInterruptedLoad` is the expected failure.

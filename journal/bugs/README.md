@@ -612,8 +612,15 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [1280](1280-load-converts-for-rebuild-target.md) | fixed | wrong | During a rebuild from `keyword` to a number, `load` alters the text. | SourceConverterTest |
 | [1281](1281-load-rejects-point-and-nested-columns.md) | fixed | promise | `load` rejects every CSV row with columns of a `geo_point` or a `nested` field. | SourceConverterTest |
 | [1290](1290-limits-reveal-size-of-hidden-values.md) | open | leak | The status of an update tells a `write` key the total size of a document's hidden values, and whether some hidden keys exist. | ScriptedUpdateTest |
+| [1340](1340-second-load-reverts-later-write.md) | fixed | loss | The second load that `load` advises applies a row again, over a later write. The same as 1261. | BackupIT |
 | [1341](1341-restarted-region-refuses-reads-during-hold.md) | fixed | stall | Caused by the fix of 860: a region that restarts without its markers answers 503 for the whole write hold. | `readpoint_power_loss_during_hold_stops_reads` |
+| [1342](1342-load-merges-into-relisted-id.md) | fixed | wrong | With `allow_recreate`, `load` merges a deleted listing's sale into the new listing with its id. | RowMergeTest, ExportTargetTest |
 | [1360](1360-distant-bulk-starves-beside-deletes.md) | fixed | stall | After the fix of 1010, a distant bulk waits one round trip for each recently deleted id, and ends with 429. | WriteLeaseTest |
+| [1361](1361-abandoned-edit-revives-deleted.md) | fixed | loss | An abandoned bulk of a delete and an index operation recreates a document after its confirmed delete. | WriteLeaseTest |
+| [1380](1380-stats-count-recovering-replica.md) | fixed | wrong | `_stats` counts a replica that is still replaying, with every shard successful. | StatsRoutesTest |
+| [1381](1381-cancelled-drain-demotes-working-member.md) | open | stall | `cancel-drain` makes a working member the spare, and keeps the dead successor. | `homelog_cancelled_drain_demotes_working_member` |
+| [1400](1400-merge-overwrites-restored-value.md) | open | loss | `load` silently overwrites a field that home has changed and changed back, if home has also changed another. | RowMergeTest |
+| [1401](1401-repeated-load-omits-increment.md) | fixed | loss | After a partial merge, a repeated load exits with 0 and no longer names a missing increment. | RowMergeTest |
 
 ## Limits for which no fix is known
 
@@ -640,19 +647,24 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 - The simulation has none of the home log's disk errors, which `logfaults_file_error_campaign.py` injects on real processes.
 - The fixed simulated scenarios have no jump of positions. With one, `RestartedReplicaTest` expects a failure in at least one of four seeds: its emptied replica needs over 3 s, while the other copies serve (26). `CutoverIT` starts above 2^52, so it notices no needless jump.
 - The simulated test of 246 has a replica that is nearly stopped. At a quarter of the write rate two cases failed: that shard reached the point, and then held back the other index. That is the open part of 84, a shard below `write.min_rate`.
-- The audit's workload sends no equal versions and no versioned deletes at cluster version 0.4. `history_checker` is slightly weaker than in 0.4.0. `BackupIT` no longer shows that a rejected row keeps the write hold.
-- `FeedReplayTest`, `DottedPathResolverTest`, `ChangeFeedIT` and eight recovery scripts [check less](../test-changes.md#second-readers-verdicts-on-the-changes-for-050) than in 0.4.0. Seed 139 of `ClusterSimulationTest` is an expected failure (954).
+- The audit's workload sends no equal versions and no versioned deletes at cluster version 0.4. `history_checker` is slightly weaker than in 0.4.0.
+- `HomeLowerBoundTest` allows 18 s instead of 3 since the fix of 860. `homelog_lagging_node_leads_after_rollback` no longer pauses the leader, and the variants `--two-regions` force the recovery.
 
 ## Leads that nobody has settled
 
 Suspected losses and wrong answers come first. Most are from reading.
 
-- `load`, each seen once: a date field whose `format` includes `epoch_millis` reads the cell `20240131` as 1970. The cell `2024-01-31 10:30.5` ends the whole load. Columns such as `variants.size` of a `nested` field, or `loc.lat`, reject every row. A null row, and then a content row of that id, rejects the second.
-- During a rebuild from `keyword` to a number, `load` converts by the target mapping, so the altered text stays after an abort. `export` and `load` may give tombstones of 0.3.0 the 410 of a versioned delete.
-- A delete that `--allow-missing-deletes` derives keeps the backup's external version, so a late write may revive the listing. An index that was deleted after an old backup needs `--allow-missing-writes`, which also ends the check for silent regions.
-- A node whose last catalog precedes the backup takes a restored home's snapshot as its own, and could fence the old home after an abandoned restore. `--replace-topology` fences no old log node, and renumbers the generations without a re-seed.
-- A change cursor above the watermark gets an empty 200, even for a missing index (seen once). A rebuild that hides a field gives a consumer no 410, so its copy keeps the field.
-- A `knn` in the filter of another stays approximate in scrolls and writes by query. Clients can send the internal `_neighbors` and `_exact`, and the first skips its clause's `filter`.
+- The merge of a replaced home, by reading: after an interrupted load, a client's identical increment is taken for the saved row (1401). An alias or setting that was reverted between two exports stays changed (895).
+- After `restore --home`, `recover` has no usable gateway if only a region that is newer than the backup survives (1242). After a move of home, the check for silent regions still exempts the backup's home.
+- With three log regions, `restore --home` left that region's existing log node unavailable (seen once). An old home that reboots beside a third region may begin a needless hold on a rebooted new one (299).
+- With the filter `synonym` and a rule of several words, "manager of IT" under `operator: and` omits that very title. A histogram with the interval 0.3333333333333333 and the factor 3 differed from exact fractions. Neither was analysed.
+- `load` drops the fields beside a row's `_source`. `init --add-key` rewrites the key file in place, and could undo a concurrent revocation.
+- A low-priority owner of a document's reservation makes normal writes to it wait, and a waiter has no timer (1200). A new index without replicas on a hung disk may stall its region, as in 953.
+- An [overloaded region](../time-profile.md#the-hard-cases) answered almost nothing in time while its load lasted. One run on overloaded cores answered almost no read for 32 s.
+- `export` and `load` may give tombstones of 0.3.0 the 410 of a versioned delete.
+- An index that was deleted after an old backup needs `--allow-missing-writes`, which also ends the check for silent regions.
+- `--replace-topology` into a cluster that shares no node fences no old log node, and renumbers the generations without a re-seed.
+- A `knn` in the filter of another stays approximate in scrolls and writes by query; five data sets showed no difference.
 - A stored `placement.replace_after: 5M` becomes 155 days at the upgrade. A write by query gets 429 whenever its first search outlasts `timeout`.
 - `openSnapshot` may take the whole buffer pool on each storage thread at a start, and writes an oversized commit to disk, which fails on a full one. `SourceFilterBarrier` waits without a limit for a reachable region whose read point is stuck.
 - Several small flows can fill the admission reserve, and a flood of expensive documents can starve another flow. Frequent leader changes may keep a long retention from expiring.
