@@ -1045,3 +1045,30 @@ An independent model read the changes from `22a1fb9e` to `5a691147`, and ran two
 | `writes.md` | An abandoned write "never" recreates a deleted document became a conditional promise, with the fix of 1360. | 1010 |
 
 Each of those bugs is open, except 1242, whose remainder is among the [leads](bugs/README.md#leads-that-nobody-has-settled).
+
+## Merging with `allow_recreate`
+
+| test | change |
+| --- | --- |
+| `RowMergeTest.exceedsBothVersionsAndKeepsTheHigherExternalOne` | It merges with final deletes, because its states are several versions past the base and are otherwise named (1342). Its assertions are unchanged. |
+| `ExportTargetTest` | Its fixture can give the export a catalog. |
+| `BackupIT.recoversTheWritesAfterABackupInOneCommand` | Stricter: the row `reverted` must be named because of the earlier load. The rule of 1400 names it too, and had hidden the absence of the fix of 1261. |
+
+## A second reading of the last changes
+
+A reader who wrote none of these changes read them, and ran nothing.
+
+| test | verdict |
+| --- | --- |
+| `ResponseLimitsTest`, `SearchFixture` | As strict about memory: the heap, requests and assertions are the same, and fewer shed searches mean more allocation. `timer_scale=100` is a change of timing, but the test was wrong to depend on shedding, which `ReadQueueTest` covers. Other users of the fixture keep scale 1. |
+| `BackupIT`, `HomeLowerBoundTest` | Stricter: a longer expected message; a literal limit of the same 18 s. |
+| `RowMergeTest.exceedsBothVersionsAndKeepsTheHigherExternalOne` | As strict. It now uses final deletes; without them such states are conflicts, which a new test asserts. |
+| `ExportTargetTest`, `WriteLeaseTest`, `StatsRoutesTest`, `FlowControlTest`, `ModelHome` | As strict: the existing cases keep their inputs and assertions. |
+| `RelayTreeTest` | As strict. The late case had asserted the bug; as an expected failure it accepts a gap on any relay. |
+| `write_resend.pml` | Stricter: one more transition, and one more violated configuration. |
+
+**The fixes of 952, 953 and 1310.** No sequence was found for a wrong answer, a falling watermark or an exposed hidden field. These suspicions are untested, except the first, which is fixed:
+
+- **1310: a probe has no maximum duration.** A low job is refused for 10 s while searches queue. In the probe, its client limits it to a rate that the regions can apply. The limit grows to twice that rate, so the job stays under 70% of it, and each update extends the probe. Delayed searches are then ignored until the job ends, although `docs/writes.md` says 15 s.
+- **1310: a probe raises the limit in one step,** to a capacity estimate that decays by only 2.5% a second. If searches have meanwhile taken most of the CPU, only the overall limit bounds the first second's backlog, which could exceed 3 s. No test asserts the lag during a probe's start: one resets `maxLagMs` after it, and the other ignores lag.
+- **952: a replica with a skipped commit still counts as the awaited second copy.** It holds the point and reports a backfill that never starts, so `awaitsSecondCopy` blocks its peer's later ticks. Every index stays at the old point until a tick after the cutover or deletion is eligible. The region is already stale then. `opensALaterCommitOnceThePointHasItsDefinition` sets the point directly, so it does not cover this.

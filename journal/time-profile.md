@@ -42,7 +42,7 @@ Under the marketplace mix, the index nodes were 81% busy and had 7% withheld, so
 
 ## The hard cases
 
-1. **A paced feed stayed throttled.** From 495 s of the main run on, and in both later runs, 30% or more of the writes got 429, although the regions kept up. Some others waited for 10 s, which is all of the p99 above.
+1. **A paced feed stayed throttled** ([1310](bugs/1310-paced-feed-stays-throttled.md)). From 495 s of the main run on, and in both later runs, 30% or more of the writes got 429, although the regions kept up. Some others waited for 10 s, which is all of the p99 above.
    Without searches, the same feed had no refusal after 15 s. The limit for low priority was then 1,400 to 3,800/s, and the normal one 70,000. By inference, the feed had become low, and searches that queued kept it so.
 2. **Copies fetch a rebuilt shard almost four times.** The index nodes copied about 830 GB up to the 90%, where the 78 copies have about 220 GB. They prefetch each commit, and the builder's merges replace its files.
 3. **A rebuild's merges wait for disk space.** Of 20,757 samples of rebuild and merge threads, 30% waited in `DiskBudget`, and 27% for `CpuScheduler`. The disks had 24 GB, and 14 nodes paused their rebuild, for up to 10 s at a time.

@@ -11,38 +11,33 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 ## Status
 
-Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were found since. 70 are open:
+36 bugs are open:
 
 | class | open |
 | --- | --- |
-| loss | 299, 501, 880, 898, 905, 906, 920, 1010, 1020, 1021, 1143, 1145 |
-| wrong | 285, 288, 296, 297, 860, 1061, 1102, 1140, 1144 |
-| leak | 540, 922, 923, 1120 |
-| stall | 67, 75, 77, 81, 141, 151, 924, 937 to 939, 942 to 946, 948, 949, 951 to 954, 978, 1121, 1150 |
-| promise | 84, 257, 303, 304, 701, 820 to 822, 918, 947, 957 to 962, 964, 965, 981, 1001, 1014 |
+| loss | 299, 501, 880, 898, 905, 1010, 1021, 1400 |
+| wrong | 285, 288, 296, 297, 860, 1140 |
+| leak | 923, 1290 |
+| crash | 1201 |
+| stall | 67, 75, 77, 81, 151, 924, 948, 1243, 1381 |
+| promise | 84, 257, 303, 304, 701, 820, 821, 822, 964, 981 |
 
 **Fixes that lack a step.** These count as `fixed` in the tables, but are not done:
 
-- No independent tester has tried 520, 894, 895, 902, 903, 907, 914 to 916, 919, 925, 931, 933, 935, 955, 971, 974 to 976, 980, 1003, 1016, 1023, 1024, 1030, 1060, 1100, 1101, 1103, 1110 to 1112, 1141 or 1142.
-- A tester has only read 350, 882, 883, 892, 897, 927, 930, 932, 934, 941, 963 and 970.
-- The tests of 350, 897, 902 and 1016 were never seen to fail without their fix. 1100, 1141 and 1142 have a script, but no Java test.
+- No independent tester has tried 141, 937 to 939, 952, 953, 959, 960, 965, 978, 1221, 1240, 1260, 1261, 1310, 1340, 1342, 1360, 1361, 1380 or 1401.
+- A tester has only read 902, 903, 907, 942, 946, 949, 954, 971, 976, 1020, 1023, 1024, 1150, 1200, 1241, 1242 and 1341. The runs of 520, 943, 958, 1001, 1003 and 1016 did not reach the fix, or gave no verdict.
+- The tests of 960 were never seen to fail without the fix. 918, 920, 1020, 1102, 1260 and 1310 have no script of their last part.
+- The stored cluster of 0.5.0 lacks the components that were added to its formats since: `skippedRanges`, `removedNodes`, `lastRecovery`, `lateLoadSeqNo` and `lost_delete`. It needs a second archive.
 
-**Open bugs that lack a step.**
+**What is left to try.** Each bug's entry has the design.
 
-- No work has begun on the losses, wrong answers and leaks 296, 297, 299, 905, 923, 1120 and 1143 to 1145. 860 has an [unmerged patch](860-ask-home-first.patch).
-- The remainders of 297, 501, 820, 822, 898, 906, 1020 and 1021 have no expected failure. Of the scripts that were added for open bugs, only those of 299, 701, 905, 1120 and 1121 have run on 0.5.0.
-- The entry of 948 argues that no fix is possible without reopening 501. A second reader proposes one to try, and found a further case without a cut.
+- A second reader upheld the arguments that no fix is possible for 948 and 1140, and for the cores of 285, 288, 297, 299, 501, 701, 860 and 880. Each of those eight still has a part to fix. That reader refuted the argument for 1290.
+- The arguments for 67, 296 and 1010 have had no second reader.
+- No fix has been tried for 257, 964, 981, 1201 and 1381, nor any further one for 75, 77, 81, 84, 151, 303, 304 and 820 to 822. The last three have no expected failure. 1243 has an [unmerged patch](1243-await-restored-catalog.patch).
+- Fixes caused three of the open bugs: 1243 (by 904), 1381 (by 945) and 1400 (by 905). They stay, because each earlier bug was worse or more common.
 
 **Not run on 0.5.0:** the whole set of scripts, the recovery fuzzer, the five-region campaigns, the simulation's 20,000 seeds, `bin/test` without root, and any benchmark of the fixes' cost.
-
-**The 55 runs of the restore, export and rollback scripts** on `e776771c`: 43 passed, and 6 failed as expected for open bugs. These 6 ended in their set-up, so they guard nothing now. Their causes are not confirmed.
-
-| script | how it ended |
-| --- | --- |
-| `operator_load_after_later_changes`, also with `--no-rows` | A search after the re-seed gets the 503 of a write hold (350). |
-| `operator_export_from_restored_region`, `operator_load_refuses_moved_alias --leader-change` | They wait for `green`, and a region within a write hold is `red` (350). |
-| `operator_move_home_lowers_watermark` | `local up` on a restored home exits with 1 after about 5 minutes. That is bug 1150. |
-| `homelog_lagging_node_leads_after_rollback` | A write gets the 429 of a write hold. Its variants `--forced` and `--relays` pass. |
+The [run at full size](../time-profile.md) and the last recorded histories precede every fix after `22a1fb9e`.
 
 ## Lost data, wrong answers and leaks
 
@@ -528,8 +523,8 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [949](949-index-creation-excludes-cut-off-region.md) | fixed | stall | Creating the only index raises the cluster version past a cut-off region of 0.3.0. | ClusterVersionTest, `upgrade_index_creation_excludes_cut_off_region` |
 | [950](950-unreadable-commit-state-never-heals.md) | fixed | stall | One bad sector in `commit.state` keeps a replica failed for good. | DiskErrorTest |
 | [951](951-point-in-time-fails-during-move.md) | fixed | stall | Scrolls, points in time and writes by query get 503 while a shard moves. | ScrollTest, StatsRoutesTest, `region_point_in_time_fails_during_move` |
-| [952](952-definition-change-blocks-restart-in-catch-up.md) | open | stall | After a restart in a catch-up, an index whose definition changed gets 503 until it ends. | `readpoint_definition_change_blocks_restart_in_catch_up` |
-| [953](953-restore-beside-hung-disk-stalls-region.md) | open | stall | Restoring an index beside a hung disk stalls every index for 10 s. | `readpoint_restore_beside_hung_disk_stalls_region` |
+| [952](952-definition-change-blocks-restart-in-catch-up.md) | fixed | stall | After a restart in a catch-up, an index whose definition changed gets 503 until it ends. | `readpoint_definition_change_blocks_restart_in_catch_up` |
+| [953](953-restore-beside-hung-disk-stalls-region.md) | fixed | stall | Restoring an index beside a hung disk stalls every index for 10 s. | `readpoint_restore_beside_hung_disk_stalls_region` |
 | [954](954-power-loss-during-replacement-stops-reads.md) | fixed | stall | A cut-off region that loses power during a relay's replacement serves nothing. | `storage_power_loss_during_replacement_stops_reads` |
 | [955](955-query-conflicts-with-unread-attribute.md) | fixed | promise | With four query types, an increment of an unread counter ends a write by query with 409. | QueryFieldsTest |
 | [956](956-readded-region-lowers-generation.md) | fixed | promise | A region's generation falls when it is removed and added again. | CanaryRegionTest |
@@ -612,6 +607,7 @@ Of the bugs known in 0.4.0 (`703c4d5d`), 86 are fixed, and so are 21 that were f
 | [1280](1280-load-converts-for-rebuild-target.md) | fixed | wrong | During a rebuild from `keyword` to a number, `load` alters the text. | SourceConverterTest |
 | [1281](1281-load-rejects-point-and-nested-columns.md) | fixed | promise | `load` rejects every CSV row with columns of a `geo_point` or a `nested` field. | SourceConverterTest |
 | [1290](1290-limits-reveal-size-of-hidden-values.md) | open | leak | The status of an update tells a `write` key the total size of a document's hidden values, and whether some hidden keys exist. | ScriptedUpdateTest |
+| [1310](1310-paced-feed-stays-throttled.md) | fixed | stall | After an overload, a paced feed keeps getting 429 while searches queue. | FlowControlTest |
 | [1340](1340-second-load-reverts-later-write.md) | fixed | loss | The second load that `load` advises applies a row again, over a later write. The same as 1261. | BackupIT |
 | [1341](1341-restarted-region-refuses-reads-during-hold.md) | fixed | stall | Caused by the fix of 860: a region that restarts without its markers answers 503 for the whole write hold. | `readpoint_power_loss_during_hold_stops_reads` |
 | [1342](1342-load-merges-into-relisted-id.md) | fixed | wrong | With `allow_recreate`, `load` merges a deleted listing's sale into the new listing with its id. | RowMergeTest, ExportTargetTest |
@@ -660,6 +656,8 @@ Suspected losses and wrong answers come first. Most are from reading.
 - With the filter `synonym` and a rule of several words, "manager of IT" under `operator: and` omits that very title. A histogram with the interval 0.3333333333333333 and the factor 3 differed from exact fractions. Neither was analysed.
 - `load` drops the fields beside a row's `_source`. `init --add-key` rewrites the key file in place, and could undo a concurrent revocation.
 - A low-priority owner of a document's reservation makes normal writes to it wait, and a waiter has no timer (1200). A new index without replicas on a hung disk may stall its region, as in 953.
+- By reading 945: a healthy layout of 2+2+1 may not return to one log region, and `cluster replace` may promote a dead spare instead of the new node. One write gap of 10 s followed a follower's I/O error, on overloaded cores.
+- By reading: the start of a probe of 1310 may exceed 3 s of lag, and the fix of 952 may hold every index of a stale region until its next cutover ([the reading](../test-changes.md#a-second-reading-of-the-last-changes)).
 - An [overloaded region](../time-profile.md#the-hard-cases) answered almost nothing in time while its load lasted. One run on overloaded cores answered almost no read for 32 s.
 - `export` and `load` may give tombstones of 0.3.0 the 410 of a versioned delete.
 - An index that was deleted after an old backup needs `--allow-missing-writes`, which also ends the check for silent regions.
