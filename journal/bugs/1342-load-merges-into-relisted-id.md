@@ -8,6 +8,9 @@
 
 **Fix.** Unless deletes were final in both histories, each side must provably descend from the base: it is one version later, or it has the backup's `contentSeqNo`. Otherwise `load` writes nothing, names the row, and exits with 1.
 
-**Test.** `RowMergeTest.doesNotMergeWithADocumentThatMayBeRecreated`, `ExportTargetTest.doesNotTreatDeletesAsFinalIfTheFormerHomeHasResetAllowRecreate`.
+**Test.** `RowMergeTest.doesNotMergeWithADocumentThatMayBeRecreated`, `ExportTargetTest.expectsRelistingsButKeepsDeletesFinalIfTheFormerHomeHasResetAllowRecreate`.
 
 **Cost.** With `allow_recreate`, a document that one side has written twice, or whose external version has jumped, is named instead of merged. No record has the position of its creation, which would be exact.
+
+**A regression of the first fix.** If the exported history had set and reset `allow_recreate`, its deletes also stopped winning over home's later updates, which undid a part of 299. `BackupIT` failed on that in CI, and is unchanged.
+That condition now applies only to the merge (`isRecreationExcluded`), where `ExportTargetTest` still demands it.

@@ -211,7 +211,6 @@ public final class ExportTarget {
      */
     public boolean areDeletesFinal() {
         return forbidsRecreation(exported)
-                && header.getSettingSeqNo("allow_recreate") <= sharedSeqNo
                 && findHomeIndex()
                         .filter(index -> isExportedIndex(index) && forbidsRecreation(index))
                         .filter(index -> homeChangesByIndexId
@@ -219,6 +218,11 @@ public final class ExportTarget {
                                         .getSettingSeqNo("allow_recreate")
                                 <= sharedSeqNo)
                         .isPresent();
+    }
+
+    /** Returns whether no row can be a relisting either. It can if the exported history has allowed recreation for a while. */
+    boolean isRecreationExcluded() {
+        return areDeletesFinal() && header.getSettingSeqNo("allow_recreate") <= sharedSeqNo;
     }
 
     private static boolean forbidsRecreation(ServedIndex index) {
@@ -276,7 +280,7 @@ public final class ExportTarget {
                         index.id(),
                         base,
                         earlierLoadSeqNo,
-                        areDeletesFinal(),
+                        isRecreationExcluded(),
                         rejectionConsumer);
     }
 

@@ -153,7 +153,7 @@ class ExportTargetTest {
     }
 
     @Test
-    void doesNotTreatDeletesAsFinalIfTheFormerHomeHasResetAllowRecreate() throws IOException {
+    void expectsRelistingsButKeepsDeletesFinalIfTheFormerHomeHasResetAllowRecreate() throws IOException {
         setHomeState(createRecoveredCatalog(), INDEX);
         var index = new IndexMetadata(INDEX.id(), "items", List.of(), Map.of(), null)
                 .withChanges(ChangePositions.NONE.recordSettings(List.of("allow_recreate"), EXPORT_SEQ_NO));
@@ -162,7 +162,8 @@ class ExportTargetTest {
         ExportTarget target = createTarget(true);
         target.prepareIndex();
 
-        assertThat(target.areDeletesFinal()).isFalse();
+        assertThat(target.isRecreationExcluded()).isFalse();
+        assertThat(target.areDeletesFinal()).isTrue();
     }
 
     @Test
