@@ -147,6 +147,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [small-machines](small-machines.md) | Five regions on two cores |
 | [aot-cache](aot-cache.md) | The JDK's ahead-of-time cache, which is not used |
 | [final-fix-test](final-fix-test.md) | An independent test of the last fixes, the caches and compressed sources |
+| [manual-contradictions](manual-contradictions.md) | Each contradiction in the manual of 0.4.0, and which side was wrong |
 | [manual](manual.md) | What the manual keeps, and how it was checked |
 | [internals](internals/README.md) | Exact rules, thresholds and test methods |
 | [last-features-test](last-features-test.md) | An independent test of nested, similar items, ICU, vectors and the parallel backfill |
