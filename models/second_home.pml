@@ -21,12 +21,17 @@
  *   FIRST_STEP_WAITS      only the first old node waits for the regions
  *   SINGLE_REGION         topology 1 lacks the region, and so does cluster.yaml, or it is not consulted
  *   POLL_TIMEOUT          a recovery stops waiting for the relays if it knows no other log node
- *   STALE_REGION          a recovery takes the answer of a region that was removed or rolled back, without that of the current one
+ *
+ * STALE_REGION adds a region that was removed or rolled back, and answers with topology 1. REQUIRED_REGION_COUNT regions must answer: 2 if
+ * there are three or more other regions, and otherwise 1.
  *
  * FROZEN adds a rule that is not built: a flag in the catalog forbids every later move, and a disk with that flag asks no relay.
  */
 #ifndef OLD_COUNT
 #define OLD_COUNT 3
+#endif
+#ifndef REQUIRED_REGION_COUNT
+#define REQUIRED_REGION_COUNT 1
 #endif
 #define LISTED_OLD(t) ((t) <= 2 -> OLD_COUNT : OLD_COUNT + 2 - (t))
 #define LISTED_NEW(t) ((t) <= 1 -> 0 : 3)
@@ -52,7 +57,7 @@ bool rebooted, answered[3], answered_with_disk[3];
 
 #define ANSWERED(relay) answered[relay]
 #define ANSWERED_WITH_DISK(relay) answered_with_disk[relay]
-#if defined(NO_RELAY_POLL) || defined(STALE_REGION)
+#if defined(NO_RELAY_POLL)
 #define HAS_ANSWERED true
 #elif defined(ONE_RELAY)
 #define HAS_ANSWERED (COUNT(ANSWERED_WITH_DISK) >= 1)
@@ -60,6 +65,12 @@ bool rebooted, answered[3], answered_with_disk[3];
 #define HAS_ANSWERED (COUNT(ANSWERED) >= 2)
 #else
 #define HAS_ANSWERED (COUNT(ANSWERED_WITH_DISK) >= 2 || COUNT(ANSWERED) == 3)
+#endif
+
+#ifdef STALE_REGION
+#define ANSWERED_REGION_COUNT (HAS_ANSWERED + 1)
+#else
+#define ANSWERED_REGION_COUNT HAS_ANSWERED
 #endif
 
 #if defined(SINGLE_REGION) || defined(POLL_TIMEOUT)
@@ -106,6 +117,6 @@ active proctype OldHome() {
   :: d_step { known_topology < topology -> known_topology++ }
   :: old_member_count < new_member_count -> rebooted = true; break
   od;
-  copied_new_member_count == 0 && (SKIPS_POLL || HAS_ANSWERED) && HAS_TOPOLOGY_MAJORITY;
+  copied_new_member_count == 0 && (SKIPS_POLL || ANSWERED_REGION_COUNT >= REQUIRED_REGION_COUNT) && HAS_TOPOLOGY_MAJORITY;
   assert(false)
 }

@@ -14,8 +14,11 @@
 
 **The first remainder, fixed later.** A relay restarted at its source's newest tick, so the writes of a re-seed's first seconds were only in unfinished replicas, which cannot be searched. For 60 s after a re-seed, a source now restarts each relay directly after it (`Publisher.findReseedStart`). That costs the replay of those seconds. `RelayTreeTest.keepsTheWritesAfterAReseed` shows it.
 
-**The limit.** The export still needs `--allow-missing-writes`, because no log shows whether home took writes between its restore and the re-seed. A region that returns after those 60 s lacks the writes of its cut until it has switched, as after any long cut.
+**The limit.** The export still needs `--allow-missing-writes`, because no log shows whether home took writes between its restore and the re-seed.
 
 **A mistake found on the way.** Two restores of one backup share the skipped positions, among which a copied index has its id. The second recovery would have taken that index for one that home had deleted.
 
-**Second reading** of the fix, by an independent model. Open. A region that returns over 60 s after the re-seed has later writes only in unfinished replicas, and the export omits them, although a region holds them. The flag is needed either way, so the operator cannot tell. Left to try: replay while the source retains the re-seed, or export from unfinished replicas. `RelayTreeTest.keepsTheWritesAfterAReseedIfTheRegionReturnsLate` is the expected failure.
+**The second remainder,** found by an independent model's reading of the fix. A region that returned over 60 s after the re-seed had later writes only in unfinished replicas. So had one whose source had restarted, which forgot the start point.
+The time limit is gone: a source restarts a relay directly after the re-seed whenever its log retains that position, and reads the start point from its segment after a restart (`ReseedReplay`). `RelayTreeTest.keepsTheWritesAfterAReseed` has both cases.
+
+**Its cost.** A late region replays the log since the re-seed before it switches, up to `channel.retention_bytes`, as after any other cut. A region whose source no longer retains the re-seed has a gap, also as after any other cut, and `recover` names it.

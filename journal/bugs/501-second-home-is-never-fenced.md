@@ -39,10 +39,14 @@ Tests: `SINGLE_REGION` in the model; `TopologyGossipTest.pollsAConfiguredRegionT
 In the third case both groups send fences, so the order must be antisymmetric and must not change. Terms change; the first differing epoch does not (`LostHistories.isRollbackOf`). None of the three has run on real processes.
 The cost: a reboot with a lost region takes 5 s longer. A single region that has removed a region with log nodes under 0.4.0 waits at each reboot until that region is deleted from `cluster.yaml`.
 
-**Still open.** Nodes that reach nobody current: neither their disks nor their `cluster.yaml` name another region, or the only region that answers was removed or rolled back too.
+**Still open.** Nodes that reach nobody current: neither their disks nor their `cluster.yaml` name another region, or every region that answers was removed or rolled back too. That takes one such region in a cluster of up to three, and two in a larger one.
 
 In execution 1, a single region loses power and reboots. In execution 2 it grows, home moves, and the old machines boot from their snapshots of execution 1, which include `cluster.yaml`, while no other node reaches them. They have the same files and
 messages. Execution 1 must resume unattended, so execution 2 takes writes. For the second case, let both executions have a region R that is current in 1 and stale in 2, and another that is cut off: waiting for it lets one lost region stop writes.
 The fence stops the second home on contact, and keeps its writes for an export. `TopologyGossipTest.pollsNobodyIfTheDiskAndTheConfigurationPredateTheSecondRegion` and `STALE_REGION` in the model are the expected failures.
 
 **Second reading** of the argument that no fix is possible, by an independent model. Holds for disks that name no other region, and for at most two other regions. With three or more, as in the brief, the poll can require two regions. That survives one stale region and one lost one.
+
+**That fix.** If the stored topology has three or more other regions, two must answer after the 5 s. Tests: `STALE_REGION REQUIRED_REGION_COUNT=2` in the model, and `TopologyGossipTest.pollsTwoOfThreeRegionsAfterTheTimeout`.
+It widens [948](948-reboot-during-cut-stops-writes.md): a home that reboots now also waits if it reaches exactly one of three or more regions, by any route. That takes the loss of at least two regions beside the reboot, and loses no write.
+Requiring all but one would survive more stale regions, but in five regions two lost ones would then stop writes. Regions that only `cluster.yaml` names do not count towards the three, since one that has yet to start and one that is lost would stop writes.

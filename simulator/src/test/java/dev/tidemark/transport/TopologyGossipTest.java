@@ -44,7 +44,7 @@ class TopologyGossipTest {
             .withLogMembership(new LogMembership(List.of("a"), null));
 
     private final Simulation simulation = new Simulation(1);
-    private final SimulatedNetwork network = new SimulatedNetwork(simulation, createTopology("a", "b", "c"));
+    private final SimulatedNetwork network = new SimulatedNetwork(simulation, createTopology("a", "b", "c", "d"));
     private final SimulatedDisk disk = new SimulatedDisk();
 
     @Test
@@ -262,13 +262,7 @@ class TopologyGossipTest {
         Topology moved = original.withLogMembership(new LogMembership(List.of("a"), null));
         network.setPartition((from, to) -> !from.equals("a") && !to.equals("a"));
         startNode("b", original, new SimulatedDisk()).observeCatalog(createCatalog(9, 1, original));
-        RoleContext context = createContext("a", original, disk);
-        context.membership().observeCatalog(createCatalog(9, 1, original));
-        RelayTopologyPoll poll = new RelayTopologyPoll(context);
-        List<Topology> results = new ArrayList<>();
-        context.loop()
-                .schedulePeriodically(
-                        Duration.ofMillis(100), () -> poll.pollTopology().ifPresent(results::add));
+        List<Topology> results = startPolling(original);
         simulation.runFor(Duration.ofSeconds(1));
         if (isCurrentRegionReachable) {
             startNode("c", original, new SimulatedDisk()).observeCatalog(createCatalog(20, 1, moved));
@@ -276,6 +270,37 @@ class TopologyGossipTest {
         simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(results).containsOnly(isCurrentRegionReachable ? moved : original);
+    }
+
+    /** Of three other regions, that of b is stale, that of d is lost, and that of c answers after the timeout. */
+    @Test
+    void pollsTwoOfThreeRegionsAfterTheTimeout() {
+        Topology original = new Topology(
+                "east",
+                List.of(OLD_LOG_NODE, RELAY, createNodeSpec("c", "west", Role.RELAY), createNodeSpec("d", "south", Role.RELAY)));
+        Topology moved = original.withLogMembership(new LogMembership(List.of("a"), null));
+        network.setPartition((from, to) -> !from.equals("a") && !to.equals("a"));
+        startNode("b", original, new SimulatedDisk()).observeCatalog(createCatalog(9, 1, original));
+        List<Topology> results = startPolling(original);
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(results).isEmpty();
+
+        startNode("c", original, new SimulatedDisk()).observeCatalog(createCatalog(20, 1, moved));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(results).containsOnly(moved);
+    }
+
+    /** Returns the growing list of the results of a poll by node a, whose disk has {@code stored}. */
+    private List<Topology> startPolling(Topology stored) {
+        RoleContext context = createContext("a", stored, disk);
+        context.membership().observeCatalog(createCatalog(9, 1, stored));
+        RelayTopologyPoll poll = new RelayTopologyPoll(context);
+        List<Topology> results = new ArrayList<>();
+        context.loop()
+                .schedulePeriodically(
+                        Duration.ofMillis(100), () -> poll.pollTopology().ifPresent(results::add));
+        return results;
     }
 
     /** An expected failure: home has moved since, but this start equals the reboot of a single region. Once it passes, expect no topology. */

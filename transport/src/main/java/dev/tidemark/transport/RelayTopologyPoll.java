@@ -24,6 +24,9 @@ public final class RelayTopologyPoll {
     /** The first region to answer may have been removed or rolled back since. Waiting longer would let one lost region stop writes. */
     private static final Duration ALL_REGIONS_TIMEOUT = Duration.ofSeconds(5);
 
+    /** From this many other regions on, two must answer, so that the poll tolerates both a stale region and a lost one. */
+    private static final int MIN_REGION_COUNT_FOR_TWO_ANSWERS = 3;
+
     private final RoleContext context;
     private final Set<String> pendingRelays = new HashSet<>();
     private final Map<String, TopologyResponse> responsesByRelay = new HashMap<>();
@@ -35,7 +38,7 @@ public final class RelayTopologyPoll {
 
     /**
      * Sends the outstanding requests. Returns the newest topology of this node's history, which may lack this node, once every other
-     * region has answered. After {@link #ALL_REGIONS_TIMEOUT}, one suffices. A disk that names no other region may be older than those of
+     * region has answered. After {@link #ALL_REGIONS_TIMEOUT}, one or two suffice. A disk that names no other region may be older than those of
      * the configuration file, which must then all answer.
      */
     public Optional<Topology> pollTopology() {
@@ -49,9 +52,10 @@ public final class RelayTopologyPoll {
         List<List<String>> votingSets = Stream.concat(
                         knownSets.stream(), context.membership().listUnknownVotingSets().stream())
                 .toList();
+        int requiredRegionCount = knownSets.size() >= MIN_REGION_COUNT_FOR_TWO_ANSWERS ? 2 : 1;
         boolean answered = votingSets.stream().allMatch(this::hasQuorum)
                 || (nowNanos - startNanos >= ALL_REGIONS_TIMEOUT.toNanos()
-                        && knownSets.stream().anyMatch(this::hasQuorum));
+                        && knownSets.stream().filter(this::hasQuorum).count() >= requiredRegionCount);
         votingSets.stream()
                 .flatMap(List::stream)
                 .flatMap(relay -> context.membership().findDialableNode(relay).stream())

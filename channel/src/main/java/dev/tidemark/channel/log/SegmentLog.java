@@ -244,7 +244,12 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Reads the catalog that was current at {@code seqNo}, if a segment holds the next record. */
     public CompletableFuture<Optional<Catalog>> readCatalog(long seqNo) {
-        return CompletableFuture.supplyAsync(() -> store.readCatalog(seqNo), diskExecutor);
+        return readStartPoint(seqNo).thenApply(start -> start.map(point -> point.checkpoint().catalog()));
+    }
+
+    /** Reads the start of the batch that holds the record after {@code seqNo}, if a segment has it. */
+    public CompletableFuture<Optional<StartPoint>> readStartPoint(long seqNo) {
+        return CompletableFuture.supplyAsync(() -> store.readStartPoint(seqNo), diskExecutor);
     }
 
     /** Closes the files. Unsynced batches are lost, as in a crash. May be called on any thread. */

@@ -1,6 +1,5 @@
 package dev.tidemark.channel.log;
 
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.Disk;
@@ -153,7 +152,8 @@ final class SegmentStore {
         return segment == null || segment.isSuspect() ? List.of() : segment.readBatches(afterSeqNo);
     }
 
-    Optional<Catalog> readCatalog(long seqNo) {
+    /** Returns the start of the batch that holds the record after {@code seqNo}. */
+    Optional<StartPoint> readStartPoint(long seqNo) {
         SegmentFile segment = findSegment(seqNo);
         if (segment == null) {
             return Optional.empty();
@@ -166,7 +166,7 @@ final class SegmentStore {
             }
             for (Batch batch : batches) {
                 if (batch.lastSeqNo() > seqNo) {
-                    return Optional.of(point.checkpoint().catalog());
+                    return Optional.of(point);
                 }
                 point = point.advancePast(batch);
             }

@@ -58,9 +58,6 @@ public final class Publisher implements AutoCloseable {
     /** From this rate on, partial frames do not wait, so that less remains to be indexed when their tick arrives. */
     private static final long BUSY_BYTES_PER_SECOND = 5_000_000;
 
-    /** For this long, a relay restarts directly after a re-seed. Later, it would replay too much that its region backfills anyway. */
-    private static final Duration RESEED_REPLAY_TIMEOUT = Duration.ofSeconds(60);
-
     private static final long MAX_READ_AHEAD_BYTES = 32 << 20;
     private static final int MAX_LOGGED_SUBSCRIPTION_COUNT = 16;
 
@@ -73,6 +70,7 @@ public final class Publisher implements AutoCloseable {
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
     private final DecodedLog decodedLog;
     private final VoterPriority voterPriority;
+    private final ReseedReplay reseedReplay;
     private final LogRate logRate = new LogRate();
     private final HeadTimeline headTimeline = new HeadTimeline();
     private final Counter retransmitCounter;
@@ -81,8 +79,6 @@ public final class Publisher implements AutoCloseable {
     private long previousHeadSeqNo;
     private long lastFlushNanos;
     private long burstBytes;
-    private @Nullable StartPoint reseedStart;
-    private long reseedNanos;
 
     public Publisher(RoleContext context, SegmentLog log, Supplier<Upstream> upstream) {
         this.context = context;
@@ -92,6 +88,7 @@ public final class Publisher implements AutoCloseable {
         EventLoop loop = context.loop();
         decodedLog = new DecodedLog(log);
         voterPriority = new VoterPriority(context);
+        reseedReplay = new ReseedReplay(log);
         lastFlushNanos = loop.getNanoTime();
         String role = endpoint.getAddress().role().toString();
         retransmitCounter = context.metrics().counter("tidemark.channel.retransmitted.frames", "role", role);
@@ -121,9 +118,9 @@ public final class Publisher implements AutoCloseable {
         endpoint.onRequest(
                 StartPointRequest.class,
                 loop,
-                (sender, request) -> findReseedStart(sender, request)
-                        .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> findStartPoint(request))
+                (sender, request) -> reseedReplay.findStartPoint(sender, request.afterSeqNo())
+                        .thenComposeAsync(start -> start.map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> findStartPoint(request)), loop)
                         .thenApply(start -> sender.role() == Role.INDEX ? removeIndexes(start) : start));
     }
 
@@ -135,7 +132,7 @@ public final class Publisher implements AutoCloseable {
             lastFlushNanos = context.loop().getNanoTime();
         }
         if (batch.hasCatalog()) {
-            observeReseed();
+            reseedReplay.observeHead();
             endConflictingSubscriptions();
         }
         burstBytes += batch.payload().length;
@@ -169,7 +166,7 @@ public final class Publisher implements AutoCloseable {
     /** Moves the head of the log past a gap. Subscriptions end when they reach the hole. */
     public void resetLog(StartPoint start) {
         log.reset(start);
-        observeReseed();
+        reseedReplay.observeHead();
         endConflictingSubscriptions();
     }
 
@@ -229,29 +226,6 @@ public final class Publisher implements AutoCloseable {
                         .noneMatch(open -> open.subscriber().equals(sender))) {
             context.endpoint().primeLiveLane(sender.node(), logRate.getSustainedBytesPerSecond());
         }
-    }
-
-    private void observeReseed() {
-        if (log.getHeadSeqNo() == log.getServedStartSeqNo()) {
-            reseedStart = new StartPoint(log.getHeadSeqNo(), log.getCheckpoint());
-            reseedNanos = context.loop().getNanoTime();
-        }
-    }
-
-    /** Until a region has switched, no search shows the writes after a re-seed, so only its relays' logs can give them to an export. */
-    private Optional<StartPoint> findReseedStart(Address sender, StartPointRequest request) {
-        return Optional.ofNullable(reseedStart)
-                .filter(start -> sender.role() == Role.RELAY
-                        && request.afterSeqNo() > 0
-                        && request.afterSeqNo() < start.afterSeqNo()
-                        && start.afterSeqNo() == log.getServedStartSeqNo()
-                        && start.afterSeqNo() >= log.listRanges().getLast().afterSeqNo()
-                        && start.checkpoint()
-                                .catalog()
-                                .topology()
-                                .findNode(sender.node())
-                                .isPresent()
-                        && context.loop().getNanoTime() - reseedNanos < RESEED_REPLAY_TIMEOUT.toNanos());
     }
 
     private CompletableFuture<StartPoint> findStartPoint(StartPointRequest request) {

@@ -1,5 +1,6 @@
 package dev.tidemark.channel.relay;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -450,21 +451,10 @@ class RelayTreeTest {
         channel.waitUntil(() -> channel.getLink("eu-1").needsReseed(), Duration.ofSeconds(2));
     }
 
-    @Test
-    void keepsTheWritesAfterAReseed() {
-        assertThat(listRelaysWithGapAfterReseed(Duration.ZERO)).isEmpty();
-    }
-
-    /** An expected failure: the relays restart at the newest tick, so an export omits writes. Once it passes, keep only the inner assertion. */
-    @Test
-    void keepsTheWritesAfterAReseedIfTheRegionReturnsLate() {
-        List<String> relays = listRelaysWithGapAfterReseed(Duration.ofSeconds(61));
-
-        assertThatThrownBy(() -> assertThat(relays).isEmpty()).isInstanceOf(AssertionError.class);
-    }
-
-    /** The region is partitioned from home during a re-seed, the next second of writes, and {@code reconnectDelay}. */
-    private static List<String> listRelaysWithGapAfterReseed(Duration reconnectDelay) {
+    /** The region is partitioned from home during a re-seed, the next second of writes, and {@code reconnectSeconds}. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "61, false", "61, true"})
+    void keepsTheWritesAfterAReseed(int reconnectSeconds, boolean restartsHome) {
         SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
         channel.runWrites(SECOND);
         channel.replaceHistory(new TestHistory(channel.topology, 99, (1L << 31) - 500));
@@ -473,7 +463,13 @@ class RelayTreeTest {
         long reseedSeqNo = 1L << 40;
         channel.commitBatch(channel.getHistory().addReseed(reseedSeqNo));
         channel.runWrites(SECOND);
-        channel.simulation.runFor(reconnectDelay);
+        channel.simulation.runFor(Duration.ofSeconds(reconnectSeconds));
+        if (restartsHome) {
+            for (String node : channel.topology.listLogNodes()) {
+                channel.killNode(node);
+                channel.startNode(node);
+            }
+        }
 
         channel.healLinks();
         channel.runWrites(Duration.ofSeconds(5));
@@ -489,7 +485,7 @@ class RelayTreeTest {
                 relaysWithGap.add(relay);
             }
         }
-        return relaysWithGap;
+        assertThat(relaysWithGap).isEmpty();
     }
 
     @ParameterizedTest

@@ -241,8 +241,8 @@ final class LogRecovery {
         Optional<Topology> topology = followsRestore ? Optional.of(context.getTopology()) : relayPoll.pollTopology();
         if (topology.isEmpty()) {
             return Optional.of(
-                    "cannot vote before the voting relays of another region answer, because its disk may be older"
-                            + " than a move of home. Start or reconnect a region, or see the option --force-recovery");
+                    "cannot vote before the voting relays of another region answer, or of two in a cluster of four or more"
+                            + " regions, because its disk may be older than a move of home. Start or reconnect a region, or see the option --force-recovery");
         }
         List<String> logNodes = topology.get().listLogNodes();
         List<MemberStatus> answers = round.answers().stream()
