@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `MembershipEditor.cancelDrain` takes the region's first active log node in `unavailableLogNodes`. `MembershipMonitor.isAvailable` is false for every log node of a region whose report is missing or older than the drain's catalog.
 
-**Open.** No fix has been tried yet. Only a successor that is not among the leader's committed Raft members should become the spare. `describeGroup(catalog).nonMemberNodes()` is not enough, because it is empty while a change of members is pending.
+**Fix.** The spare is a log node of the region that the leader's applied Raft configuration lacks (`ReplicatedLog.isMember`). If all are members, it is one that a recent report shows as down, and otherwise the returning node. A missing report no longer counts as a failure.
 
-**Test.** `homelog_cancelled_drain_demotes_working_member`, which is expected to fail.
+**Tests.** `LogNodeDrainTest.cancelsADrainWithoutDemotingAnotherMember`; `homelog_cancelled_drain_demotes_working_member` on real processes.
+
+**Cost.** None.

@@ -15,8 +15,19 @@ A topology that a removed node sends is dropped, since it could undo the removal
 Accepting a certificate that was issued after the removal. `init` backdates certificates by a day, and another CA by any time.
 
 **Cost.** A removed gateway answers 503 instead of serving until it is stopped. Its `/_ready` has failed since its drain. If every log node of a backup has been removed since, the regions do not accept a restore onto those names; use new ones.
-A region that was removed before a backup and added again after it cannot report to the restored home until it is added again. Names that were removed before version 0.5 are not in the list.
+A region that was removed before a backup and added again after it cannot report to the restored home until it is added again.
 
 **Tests.** `TransportTlsTest.refusesARemovedNodeOnOpenConnectionsUntilItIsAddedAgain`, `RaftTlsTest`, `MembershipTest`, and the script `security_removed_node_keeps_access`.
 
-**Second reading** of the fix, by an independent model. Open. A node that was removed before cluster version 0.5 keeps full access, which is the original bug, and a restore forgets later removals. Left to try: let `cluster remove` revoke a name that the topology lacks, and let `recover` repeat the removals. `MembershipTest.revokesANodeThatWasRemovedBeforeTheUpgrade` and `CatalogRecoveryTest.repeatsTheRemovalOfANode` are now the expected failures.
+**Two remainders,** found by an independent model's reading of the fix.
+
+- No node has recorded a removal from before cluster version 0.5, so only the operator can supply the name. `cluster revoke NAME` does, and is an upgrade step. `cluster remove` still refuses an unknown name, because a mistyped one would otherwise look like a removal.
+- A restore forgot later removals. `recover` and `load` now merge the lost history's removed names into the catalog, before the re-seed, so the regions never accept them again. A name that the backup has as a member stays one, without access, and counts as down until `cluster remove` or `cluster add`.
+
+**Rejected.** Removing such a member in the merge: its replicas and its vote must move first, which needs reports that a held home lacks.
+
+**Tests.** `MembershipTest.revokesANodeThatWasRemovedBeforeTheUpgrade`, `CatalogRecoveryTest.repeatsTheRemovalOfANode` and `revokesNoVotingRelayThatTheRegionNeeds`; `security_restore_returns_access_to_removed_node` on real processes.
+
+**Still open.** Two kinds of member regain access: the backup's voting log nodes, and the nodes of a region that has since lost two of its three voting relays, or was removed. The manual has the operator start such nodes under their old names,
+and they then have the same certificate as the removed ones. Refusing them could leave home without a majority, and so without a way to undo the refusal. `recover` names them and exits with 1, and they have access until they are removed again.
+Home's log nodes also accept every such name between the restore and `recover`. `CatalogRecoveryTest.repeatsTheRemovalOfALogNode` is the expected failure. Left to try: revoke a log node once the leader has seen a majority work without it.

@@ -121,9 +121,20 @@ final class ClusterCommand {
     }
 
     @Command(name = "drain", description = "Moves a node's duties to others, and returns once it is safe to stop.")
-    void drainNode(@Mixin UrlOption gateway, @Mixin TimeoutOption timeout, @Parameters(paramLabel = "NODE") String node)
+    void drainNode(
+            @Mixin UrlOption gateway,
+            @Mixin TimeoutOption timeout,
+            @Option(
+                            names = "--allow-single-log-region",
+                            description = "Accepts a log that no longer survives the loss of a region.")
+                    boolean allowsSingleLogRegion,
+            @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
-        sendRequest(gateway, "POST", getNodePath(node) + "/_drain", "");
+        sendRequest(
+                gateway,
+                "POST",
+                getNodePath(node) + "/_drain" + (allowsSingleLogRegion ? "?allow_single_log_region=true" : ""),
+                "");
         waitUntilUnblocked(timeout, "Node [" + node + "] is draining", "node [" + node + "] is still draining", () -> {
             JsonNode status = fetchNodes(gateway).path(node);
             if (status.isMissingNode() || status.path("safe_to_stop").asBoolean()) {
@@ -187,9 +198,15 @@ final class ClusterCommand {
     void removeNode(
             @Mixin UrlOption gateway, @Mixin TimeoutOption timeout, @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
-        drainNode(gateway, timeout, node);
+        drainNode(gateway, timeout, false, node);
         sendRequest(gateway, "DELETE", getNodePath(node), "");
         printLine("Node [" + node + "] is removed.");
+    }
+
+    @Command(name = "revoke", description = "Ends the access of a node that was removed before cluster version 0.5.")
+    void revokeNode(@Mixin UrlOption gateway, @Parameters(paramLabel = "NODE") String node) throws IOException {
+        sendRequest(gateway, "POST", getNodePath(node) + "/_revoke", "");
+        printLine("With TLS, the nodes now refuse every certificate of the name [" + node + "].");
     }
 
     @Command(name = "replace", description = "Adds NEW from FILE, then drains and removes OLD.")

@@ -142,6 +142,8 @@ class MembershipIT {
                 RestRequest.create("POST", "/_cluster/nodes/us-west-1/_drain"), "at least 3 with role [relay]",
                 RestRequest.create("POST", "/_cluster/nodes/us-east-1/_drain"), "at least 3 with role [log]",
                 RestRequest.create("DELETE", "/_cluster/nodes/us-west-1"), "only a drained node",
+                RestRequest.create("POST", "/_cluster/nodes/us-west-1/_revoke"), "is a member",
+                RestRequest.create("POST", "/_cluster/nodes/a%20b/_revoke"), "invalid node name",
                 RestRequest.create("DELETE", "/_cluster/regions/us-east"), "is the home region",
                 RestRequest.create("POST", "/_cluster/nodes", "{\"nodes\": [{\"name\": \"x\"}]}"), "missing key",
                 RestRequest.create("PUT", "/listings/_settings", "{\"number_of_shards\": 2}"), "only by a rebuild",

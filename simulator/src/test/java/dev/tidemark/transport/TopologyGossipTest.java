@@ -277,7 +277,11 @@ class TopologyGossipTest {
     void pollsTwoOfThreeRegionsAfterTheTimeout() {
         Topology original = new Topology(
                 "east",
-                List.of(OLD_LOG_NODE, RELAY, createNodeSpec("c", "west", Role.RELAY), createNodeSpec("d", "south", Role.RELAY)));
+                List.of(
+                        OLD_LOG_NODE,
+                        RELAY,
+                        createNodeSpec("c", "west", Role.RELAY),
+                        createNodeSpec("d", "south", Role.RELAY)));
         Topology moved = original.withLogMembership(new LogMembership(List.of("a"), null));
         network.setPartition((from, to) -> !from.equals("a") && !to.equals("a"));
         startNode("b", original, new SimulatedDisk()).observeCatalog(createCatalog(9, 1, original));

@@ -244,7 +244,8 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Reads the catalog that was current at {@code seqNo}, if a segment holds the next record. */
     public CompletableFuture<Optional<Catalog>> readCatalog(long seqNo) {
-        return readStartPoint(seqNo).thenApply(start -> start.map(point -> point.checkpoint().catalog()));
+        return readStartPoint(seqNo)
+                .thenApply(start -> start.map(point -> point.checkpoint().catalog()));
     }
 
     /** Reads the start of the batch that holds the record after {@code seqNo}, if a segment has it. */

@@ -118,9 +118,12 @@ public final class Publisher implements AutoCloseable {
         endpoint.onRequest(
                 StartPointRequest.class,
                 loop,
-                (sender, request) -> reseedReplay.findStartPoint(sender, request.afterSeqNo())
-                        .thenComposeAsync(start -> start.map(CompletableFuture::completedFuture)
-                                .orElseGet(() -> findStartPoint(request)), loop)
+                (sender, request) -> reseedReplay
+                        .findStartPoint(sender, request.afterSeqNo())
+                        .thenComposeAsync(
+                                start -> start.map(CompletableFuture::completedFuture)
+                                        .orElseGet(() -> findStartPoint(request)),
+                                loop)
                         .thenApply(start -> sender.role() == Role.INDEX ? removeIndexes(start) : start));
     }
 

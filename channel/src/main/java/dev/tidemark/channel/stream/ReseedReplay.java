@@ -26,7 +26,8 @@ final class ReseedReplay {
     void observeHead() {
         if (log.getHeadSeqNo() == log.getServedStartSeqNo()) {
             cachedSeqNo = log.getHeadSeqNo();
-            cachedStart = CompletableFuture.completedFuture(Optional.of(new StartPoint(cachedSeqNo, log.getCheckpoint())));
+            cachedStart =
+                    CompletableFuture.completedFuture(Optional.of(new StartPoint(cachedSeqNo, log.getCheckpoint())));
         }
     }
 
@@ -39,14 +40,12 @@ final class ReseedReplay {
                 || log.listRanges().getLast().afterSeqNo() > startSeqNo) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        if (cachedSeqNo != startSeqNo || (cachedStart.isDone() && cachedStart.join().isEmpty())) {
+        if (cachedSeqNo != startSeqNo
+                || (cachedStart.isDone() && cachedStart.join().isEmpty())) {
             cachedSeqNo = startSeqNo;
             cachedStart = log.readStartPoint(startSeqNo);
         }
-        return cachedStart.thenApply(found -> found.filter(start -> start.checkpoint()
-                .catalog()
-                .topology()
-                .findNode(sender.node())
-                .isPresent()));
+        return cachedStart.thenApply(found -> found.filter(start ->
+                start.checkpoint().catalog().topology().findNode(sender.node()).isPresent()));
     }
 }

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  * @param votingSets by region. Without an entry, the region's first three relays hold its read point.
  * @param lostNodes those that have been down for {@code placement.replace_after}. This is no {@link NodeState}: only an operator's drain
  *     abandons what a node has stored.
- * @param removedNodes the names that have left the cluster since cluster version 0.5, and whose certificates no longer give access
+ * @param removedNodes the names that have left the cluster since cluster version 0.5, and whose certificates no longer give access. One
+ *     is also a member if a restore has undone its removal; it then counts as down.
  */
 public record Topology(
         String homeRegion,
@@ -35,10 +36,7 @@ public record Topology(
         // Topologies of release 0.3.0 and earlier lack these components.
         logMembership = Objects.requireNonNullElse(logMembership, LogMembership.DEFAULT);
         lostNodes = Objects.requireNonNullElse(lostNodes, List.of());
-        // A name that is added again has access again.
-        removedNodes = Objects.requireNonNullElse(removedNodes, List.<String>of()).stream()
-                .filter(name -> nodes.stream().noneMatch(node -> node.name().equals(name)))
-                .toList();
+        removedNodes = Objects.requireNonNullElse(removedNodes, List.of());
     }
 
     /** Creates a topology from which no node has been removed. */
@@ -96,6 +94,17 @@ public record Topology(
 
     public Topology withRemovedNodes(List<String> names) {
         return new Topology(homeRegion, nodes, nodeStates, votingSets, logMembership, lostNodes, names);
+    }
+
+    public Topology addRemovedNodes(List<String> names) {
+        return withRemovedNodes(
+                Stream.concat(removedNodes.stream(), names.stream()).distinct().toList());
+    }
+
+    /** Returns this topology in which the nodes {@code names} have access, even if they were removed. */
+    public Topology grantAccess(List<String> names) {
+        return withRemovedNodes(
+                removedNodes.stream().filter(name -> !names.contains(name)).toList());
     }
 
     public boolean isRemoved(String node) {
@@ -214,14 +223,15 @@ public record Topology(
                                 node.proxyPorts())
                         .withRaftProxyPorts(node.raftProxyPorts()));
         return new Topology(
-                homeRegion,
-                Stream.concat(nodes.stream().filter(node -> !addedNames.contains(node.name())), addedNodes)
-                        .toList(),
-                states,
-                votingSets,
-                logMembership.removeSpareNodes(other.listLogNodes()::contains),
-                lostNodes,
-                removedNodes);
+                        homeRegion,
+                        Stream.concat(nodes.stream().filter(node -> !addedNames.contains(node.name())), addedNodes)
+                                .toList(),
+                        states,
+                        votingSets,
+                        logMembership.removeSpareNodes(other.listLogNodes()::contains),
+                        lostNodes,
+                        removedNodes)
+                .grantAccess(other.listLogNodes());
     }
 
     /** Returns {@link VotingSet#UNKNOWN} for a region that is not in the topology. */
@@ -281,14 +291,6 @@ public record Topology(
     /** Returns whether this topology survives the loss of a region, and {@code next} does not. */
     public boolean losesRegionToleranceIn(Topology next) {
         return survivesRegionLoss() && !next.survivesRegionLoss();
-    }
-
-    /** Describes why the active {@code node} may not be drained before another is added. */
-    public Optional<String> findDrainRefusal(String node) {
-        Topology next = withNodeState(node, NodeState.DRAINING);
-        return next.findUnmetRoleMinimum()
-                .or(() -> Optional.of("the log would no longer survive the loss of a region")
-                        .filter(_ -> losesRegionToleranceIn(next)));
     }
 
     /** Describes the first role for which a region has too few active nodes. */

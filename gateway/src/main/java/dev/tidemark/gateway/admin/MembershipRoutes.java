@@ -6,6 +6,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.ClusterConfig;
+import dev.tidemark.core.config.ClusterConfigParser;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.gateway.http.RestRequest;
@@ -21,14 +22,18 @@ import dev.tidemark.protocol.home.GetNodesRequest.NodeStatus;
 import dev.tidemark.protocol.home.MoveHomeRequest;
 import dev.tidemark.protocol.home.RemoveNodeRequest;
 import dev.tidemark.protocol.home.RemoveRegionRequest;
+import dev.tidemark.protocol.home.RevokeNodeRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that change the nodes, the regions and the replica counts of a running cluster. */
 public record MembershipRoutes(HomeCalls home) {
     private static final int MAX_NODE_LIST_BYTES = 1 << 20;
+    private static final String ALLOW_SINGLE_LOG_REGION = "allow_single_log_region";
 
     public List<Route> listRoutes() {
         return List.of(
@@ -37,7 +42,14 @@ public record MembershipRoutes(HomeCalls home) {
                         .withBody(),
                 createChangeRoute(
                         "POST /_cluster/nodes/{node}/_drain",
-                        request -> new DrainNodeRequest(request.getPathVariable("{node}"), true)),
+                        request -> new DrainNodeRequest(
+                                request.getPathVariable("{node}"),
+                                true,
+                                request.getBoolean(ALLOW_SINGLE_LOG_REGION, false)),
+                        ALLOW_SINGLE_LOG_REGION),
+                createChangeRoute(
+                        "POST /_cluster/nodes/{node}/_revoke",
+                        request -> new RevokeNodeRequest(parseNodeName(request))),
                 createChangeRoute(
                         "DELETE /_cluster/nodes/{node}/_drain",
                         request -> new DrainNodeRequest(request.getPathVariable("{node}"), false)),
@@ -52,13 +64,23 @@ public record MembershipRoutes(HomeCalls home) {
                         request -> new RemoveRegionRequest(request.getPathVariable("{region}"))));
     }
 
-    private Route createChangeRoute(String signature, Function<RestRequest, CatalogChange> parser) {
+    private Route createChangeRoute(
+            String signature, Function<RestRequest, CatalogChange> parser, String... parameters) {
         return Route.of(
                 signature,
                 Access.ADMIN,
-                TIMEOUT_PARAMETERS,
+                Stream.concat(TIMEOUT_PARAMETERS.stream(), Stream.of(parameters))
+                        .collect(Collectors.toUnmodifiableSet()),
                 request ->
                         home.callOnce(request, parser.apply(request)).thenApply(_ -> RestResponse.ofAcknowledgement()));
+    }
+
+    private static String parseNodeName(RestRequest request) {
+        try {
+            return ClusterConfigParser.parseName(request.getPathVariable("{node}"));
+        } catch (IllegalArgumentException e) {
+            throw ApiException.illegalArgument("invalid node name: " + e.getMessage());
+        }
     }
 
     private static List<NodeSpec> parseNodes(RestRequest request) {

@@ -33,7 +33,10 @@ public sealed interface RestoredTopology {
                     .removeIf(entry -> !configured
                             .listNodes(entry.getKey(), Role.RELAY)
                             .containsAll(entry.getValue().listRelays()));
-            return configured.withVotingSets(votingSets).withRemovedNodes(saved.removedNodes());
+            return configured
+                    .withVotingSets(votingSets)
+                    .withRemovedNodes(saved.removedNodes())
+                    .grantAccess(configured.nodes().stream().map(NodeSpec::name).toList());
         }
     }
 
@@ -62,7 +65,7 @@ public sealed interface RestoredTopology {
                         "expected at least " + Topology.MIN_LOG_NODE_COUNT + " nodes with role [log] in region ["
                                 + region + "], found " + logNodes + "; add them to cluster.yaml under new names");
             }
-            return topology;
+            return topology.grantAccess(logNodes);
         }
     }
 }

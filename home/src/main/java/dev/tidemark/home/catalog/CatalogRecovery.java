@@ -5,7 +5,10 @@ import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.StrictWaiver;
@@ -121,8 +124,33 @@ public final class CatalogRecovery {
         if (!home.supports(survivor.clusterVersion())) {
             next = next.withClusterVersion(survivor.clusterVersion());
         }
-        next = putEntries(next, entries, copiedIds);
+        next = putEntries(next.withTopology(repeatRevocations()), entries, copiedIds);
         return next.withSeqNo(home.seqNo()).equals(home) ? home : next;
+    }
+
+    /** A node that the lost history has removed stays without access, unless it is a member that home may need. */
+    private Topology repeatRevocations() {
+        Topology topology = home.topology();
+        return topology.addRemovedNodes(survivor.topology().removedNodes().stream()
+                .filter(name -> topology.findNode(name)
+                        .filter(node -> !canRevokeMember(node))
+                        .isEmpty())
+                .toList());
+    }
+
+    /**
+     * The restore may run on any of its log nodes, and a region needs two of its voting relays. A member that was removed before the backup,
+     * or that home still has after its write hold, is one that an operator has chosen.
+     */
+    private boolean canRevokeMember(NodeSpec node) {
+        Topology topology = home.topology();
+        long removedVoterCount = topology.listVotingRelays(node.region()).stream()
+                .filter(survivor.topology()::isRemoved)
+                .count();
+        return home.writeHold() != null
+                && !base.topology().isRemoved(node.name())
+                && !topology.servesAs(node, Role.LOG)
+                && removedVoterCount <= 1;
     }
 
     private boolean canCopyIndex(long id) {

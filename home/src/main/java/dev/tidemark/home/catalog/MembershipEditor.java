@@ -12,12 +12,15 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.mapping.Layouts;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -27,6 +30,9 @@ public final class MembershipEditor {
     private static final double ROUNDING_TOLERANCE = 1e-9;
 
     private static final int MAX_NODE_COUNT = 4_096;
+
+    private static final String REGION_TOLERANCE_REFUSAL =
+            "the log would no longer survive the loss of a region; to accept that, pass [allow_single_log_region], or --allow-single-log-region to 'tidemark cluster drain'";
 
     private final CatalogEditor editor;
     private final Catalog catalog;
@@ -76,7 +82,9 @@ public final class MembershipEditor {
         Map<String, VotingSet> votingSets = new TreeMap<>(topology.votingSets());
         newRegions.forEach(region -> votingSets.put(
                 region, VotingSet.createInitial(editor.seqNo(), extended.listNodes(region, Role.RELAY))));
-        Topology next = topology.withNodes(nodeList).withVotingSets(votingSets);
+        Topology next = topology.withNodes(nodeList)
+                .withVotingSets(votingSets)
+                .grantAccess(addedNodes.stream().map(NodeSpec::name).toList());
         if (topology.losesRegionToleranceIn(next)) {
             for (String node : next.listLogNodes()) {
                 if (topology.findNode(node).isEmpty()) {
@@ -94,41 +102,68 @@ public final class MembershipEditor {
         return result;
     }
 
-    /** If the log would have too few members without {@code node}, a spare log node of its region becomes one. */
-    public Catalog drainNode(String node) {
+    /**
+     * If the log would have too few members without {@code node}, a spare log node of its region becomes one, or else one at home. The newest
+     * spare that is not among {@code downNodes} has precedence, since a replacement adds its node last.
+     */
+    public Catalog drainNode(String node, List<String> downNodes, boolean allowsSingleLogRegion) {
         if (getState(node) != NodeState.ACTIVE) {
             return catalog;
         }
-        Topology next = Stream.concat(
-                        Stream.of(topology),
-                        topology.logMembership().spareNodes().stream()
-                                .filter(spare -> topology.areInSameRegion(spare, node) && !topology.isLost(spare))
-                                .map(spare -> topology.withLogMembership(
-                                        topology.logMembership().removeSpareNodes(spare::equals))))
-                .filter(candidate -> candidate.findDrainRefusal(node).isEmpty())
+        Stream<Topology> promotions = Stream.of(topology.getNode(node).region(), topology.homeRegion())
+                .flatMap(region -> topology.logMembership().spareNodes().reversed().stream()
+                        .filter(spare -> topology.getNode(spare).region().equals(region) && !topology.isLost(spare))
+                        .sorted(Comparator.comparing(downNodes::contains)))
+                .map(spare ->
+                        topology.withLogMembership(topology.logMembership().removeSpareNodes(spare::equals)));
+        Function<Topology, Optional<String>> refusalFinder = candidate -> {
+            Topology drained = candidate.withNodeState(node, NodeState.DRAINING);
+            return drained.findUnmetRoleMinimum()
+                    .or(() -> Optional.of(REGION_TOLERANCE_REFUSAL)
+                            .filter(_ -> !allowsSingleLogRegion && topology.losesRegionToleranceIn(drained)));
+        };
+        Topology next = Stream.concat(Stream.of(topology), promotions)
+                .filter(candidate -> refusalFinder.apply(candidate).isEmpty())
                 .findFirst()
-                .orElse(topology);
-        next.findDrainRefusal(node).ifPresent(refusal -> {
-            throw ApiException.illegalArgument("cannot drain node [" + node + "] before another is added: " + refusal);
-        });
+                .orElseThrow(
+                        () -> ApiException.illegalArgument("cannot drain node [" + node + "] before another is added: "
+                                + refusalFinder.apply(topology).orElseThrow()));
         return createCatalog(next.withNodeState(node, NodeState.DRAINING), catalog.indexes());
     }
 
     /**
-     * If the log would no longer survive the loss of a region, a log node of that region becomes a spare: {@code node}, unless it is still
-     * a member, and another one is among {@code unavailableLogNodes}.
+     * If the log would no longer survive the loss of a region, a log node of that region becomes a spare: the first of
+     * {@code nonWorkingLogNodes}, or else {@code node}, which also does once it is drained.
      */
-    public Catalog cancelDrain(String node, List<String> unavailableLogNodes) {
+    public Catalog cancelDrain(String node, List<String> nonWorkingLogNodes) {
         boolean isMember = getState(node) == NodeState.DRAINING;
         Topology next = topology.withNodeState(node, NodeState.ACTIVE);
         if (topology.losesRegionToleranceIn(next)) {
-            String spare = topology.listActiveNodes(topology.getNode(node).region(), Role.LOG).stream()
-                    .filter(other -> isMember && unavailableLogNodes.contains(other))
+            List<String> regionLogNodes =
+                    next.listActiveNodes(topology.getNode(node).region(), Role.LOG);
+            String spare = nonWorkingLogNodes.stream()
+                    .filter(other -> isMember && regionLogNodes.contains(other))
                     .findFirst()
                     .orElse(node);
             next = next.withLogMembership(next.logMembership().addSpareNode(spare));
         }
         return createCatalog(next, catalog.indexes());
+    }
+
+    /** Ends the access of {@code node}, which has left the cluster without a record of its name. */
+    public Catalog revokeNode(String node) {
+        if (topology.findNode(node).isPresent()) {
+            throw ApiException.illegalArgument(
+                    "node [" + node + "] is a member; run 'tidemark cluster remove' instead");
+        }
+        if (!catalog.supports(ClusterVersion.V0_5)) {
+            throw ApiException.illegalArgument("cannot revoke node [" + node + "] until every node runs release 0.5.0");
+        }
+        if (!topology.isRemoved(node) && topology.removedNodes().size() >= MAX_NODE_COUNT) {
+            throw ApiException.illegalArgument(
+                    "expected at most " + MAX_NODE_COUNT + " revoked nodes; replace the CA instead");
+        }
+        return createCatalog(topology.addRemovedNodes(List.of(node)), catalog.indexes());
     }
 
     public Catalog removeNode(String node) {
@@ -281,15 +316,16 @@ public final class MembershipEditor {
                 ? topology.nodes().stream().filter(removed).map(NodeSpec::name)
                 : Stream.empty();
         return new Topology(
-                topology.homeRegion(),
-                topology.nodes().stream().filter(removed.negate()).toList(),
-                states,
-                votingSets,
-                topology.logMembership().removeSpareNodes(node -> removed.test(topology.getNode(node))),
-                topology.lostNodes().stream()
-                        .filter(node -> !removed.test(topology.getNode(node)))
-                        .toList(),
-                Stream.concat(topology.removedNodes().stream(), removedNames).toList());
+                        topology.homeRegion(),
+                        topology.nodes().stream().filter(removed.negate()).toList(),
+                        states,
+                        votingSets,
+                        topology.logMembership().removeSpareNodes(node -> removed.test(topology.getNode(node))),
+                        topology.lostNodes().stream()
+                                .filter(node -> !removed.test(topology.getNode(node)))
+                                .toList(),
+                        topology.removedNodes())
+                .addRemovedNodes(removedNames.toList());
     }
 
     private Catalog createCatalog(Topology nextTopology, List<IndexMetadata> indexes) {

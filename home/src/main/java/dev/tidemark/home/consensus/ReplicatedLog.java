@@ -54,6 +54,11 @@ public interface ReplicatedLog extends AutoCloseable {
         return true;
     }
 
+    /** Returns whether the last Raft configuration that this node has applied has the log node {@code node}. */
+    default boolean isMember(String node) {
+        return !hasLeftGroup(node);
+    }
+
     /** Returns whether this leader's successor could commit nothing until a follower has copied a backlog. */
     default boolean isFailoverDelayed() {
         return false;

@@ -9,6 +9,7 @@ import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
@@ -54,6 +55,7 @@ import dev.tidemark.protocol.home.RemoveRegionRequest;
 import dev.tidemark.protocol.home.ReplicationStatus;
 import dev.tidemark.protocol.home.ReseedRequest;
 import dev.tidemark.protocol.home.RestoreIndexRequest;
+import dev.tidemark.protocol.home.RevokeNodeRequest;
 import dev.tidemark.protocol.home.RollBackRebuildRequest;
 import dev.tidemark.protocol.home.RollBackRegionRequest;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
@@ -238,10 +240,15 @@ final class Leader {
             case ReleaseWriteHoldRequest _ -> changeWriteHold(WriteHoldEditor::releaseHold);
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
-            case DrainNodeRequest(String node, boolean draining) ->
-                changeMembership(editor -> draining
-                        ? editor.drainNode(node)
-                        : editor.cancelDrain(node, membership.listUnavailableLogNodes(proposer.getCatalog())));
+            case RevokeNodeRequest(String node) ->
+                completedFuture(editor -> new MembershipEditor(editor).revokeNode(node));
+            case DrainNodeRequest(String node, boolean draining, boolean allowsSingleLogRegion) ->
+                changeMembership(editor -> {
+                    Topology topology = proposer.getCatalog().topology();
+                    return draining
+                            ? editor.drainNode(node, membership.listDownNodes(topology, node), allowsSingleLogRegion)
+                            : editor.cancelDrain(node, membership.listNonWorkingLogNodes(topology, node));
+                });
             case RemoveRegionRequest(String region) ->
                 completedFuture(editor -> membership.removeRegion(editor, region));
             case MoveHomeRequest(String region) -> completedFuture(editor -> new HomeMove(editor).beginMove(region));

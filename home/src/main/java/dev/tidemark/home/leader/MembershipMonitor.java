@@ -120,8 +120,20 @@ final class MembershipMonitor {
                 new HomeMove(editor).findBlocker(group).orElse(null));
     }
 
-    List<String> listUnavailableLogNodes(Catalog catalog) {
-        return describeGroup(catalog).unavailableNodes();
+    /** Returns the nodes that a recent report of the region of {@code node} shows as down, or none without a report. */
+    List<String> listDownNodes(Topology topology, String node) {
+        return topology.findRegion(node)
+                .flatMap(regions::findRecentStatus)
+                .map(RegionStatus::unavailableNodes)
+                .orElse(List.of());
+    }
+
+    /** Returns the log nodes without a vote, and then those that are reported as down in the region of {@code node}. */
+    List<String> listNonWorkingLogNodes(Topology topology, String node) {
+        return Stream.concat(
+                        topology.listLogNodes().stream().filter(logNode -> !log.isMember(logNode)),
+                        listDownNodes(topology, node).stream())
+                .toList();
     }
 
     Catalog removeNode(CatalogEditor editor, String node) {

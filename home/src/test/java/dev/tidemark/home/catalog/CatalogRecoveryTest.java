@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 class CatalogRecoveryTest {
@@ -184,18 +186,45 @@ class CatalogRecoveryTest {
         assertThat(home.clusterVersion()).isEqualTo(ClusterVersion.LATEST);
     }
 
-    /** An expected failure: the merge ignores the topology, so the certificate regains access. Once it passes, keep only the inner assertion. */
-    @Test
-    void repeatsTheRemovalOfANode() {
-        NodeSpec gateway = PlacementFixture.createNode("eu-4", "eu", Role.GATEWAY);
-        backUpCatalog(new MembershipEditor(createEditor(base)).addNodes(List.of(gateway)));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsTheRemovalOfANode(boolean isInBackup) {
+        List<NodeSpec> gateways = List.of(PlacementFixture.createNode("eu-4", "eu", Role.GATEWAY));
+        if (isInBackup) {
+            backUpCatalog(new MembershipEditor(createEditor(base)).addNodes(gateways));
+        }
+        survivor = new MembershipEditor(createEditor(survivor)).addNodes(gateways);
         survivor = survivor.withTopology(survivor.topology().withNodeStates(Map.of("eu-4", NodeState.DRAINED)));
         survivor = new MembershipEditor(createEditor(survivor)).removeNode("eu-4");
-        assertThat(survivor.topology().removedNodes()).containsExactly("eu-4");
 
-        List<String> removedNodes = createRecovery().mergeCatalogs().topology().removedNodes();
+        home = createRecovery().mergeCatalogs();
 
-        assertThatThrownBy(() -> assertThat(removedNodes).contains("eu-4")).isInstanceOf(AssertionError.class);
+        assertThat(home.topology().removedNodes()).containsExactly("eu-4");
+        assertThat(createRecovery().mergeCatalogs()).isSameAs(home);
+        assertThat(new MembershipEditor(createEditor(home))
+                        .addNodes(gateways)
+                        .topology()
+                        .removedNodes())
+                .isEmpty();
+    }
+
+    @Test
+    void revokesNoVotingRelayThatTheRegionNeeds() {
+        assertThat(mergeRemovals("eu-1")).containsExactly("eu-1");
+        assertThat(mergeRemovals("eu-1", "eu-2")).isEmpty();
+    }
+
+    /** An expected failure: the restore may run on that node, so it regains access. Once it passes, keep only the inner assertion. */
+    @Test
+    void repeatsTheRemovalOfALogNode() {
+        List<String> removedNodes = mergeRemovals("us-1");
+
+        assertThatThrownBy(() -> assertThat(removedNodes).contains("us-1")).isInstanceOf(AssertionError.class);
+    }
+
+    private List<String> mergeRemovals(String... nodes) {
+        survivor = survivor.withTopology(survivor.topology().withRemovedNodes(List.of(nodes)));
+        return createRecovery().mergeCatalogs().topology().removedNodes();
     }
 
     @Test

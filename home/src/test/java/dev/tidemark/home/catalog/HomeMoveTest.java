@@ -86,11 +86,11 @@ class HomeMoveTest {
     @Test
     void refusesADrainThatGivesOneRegionHalfOfTheLogNodes() {
         createCatalog(2, 2, 1, 0);
-        assertThatThrownBy(() -> new MembershipEditor(createMove().editor()).drainNode("eu-1"))
+        assertThatThrownBy(() -> new MembershipEditor(createMove().editor()).drainNode("eu-1", List.of(), false))
                 .hasMessageContaining("no longer survive the loss of a region");
         createCatalog(2, 3, 1, 0);
         assertThat(new MembershipEditor(createMove().editor())
-                        .drainNode("eu-1")
+                        .drainNode("eu-1", List.of(), false)
                         .topology()
                         .survivesRegionLoss())
                 .isTrue();
@@ -115,7 +115,7 @@ class HomeMoveTest {
     void cancelsADrainWithoutGivingOneRegionHalfOfTheLogNodes() {
         createCatalog(2, 2, 1, 0);
         addLogNodes("us");
-        catalog = createEditor().drainNode("us-1");
+        catalog = createEditor().drainNode("us-1", List.of(), false);
         assertThat(catalog.topology().listActiveNodes("us", Role.LOG)).containsExactly("us-2", "us-5");
 
         assertThat(createEditor()
@@ -125,6 +125,38 @@ class HomeMoveTest {
                 .containsExactly("us-1", "us-2");
         assertThat(createEditor().cancelDrain("us-1", List.of()).topology().listActiveNodes("us", Role.LOG))
                 .containsExactly("us-2", "us-5");
+    }
+
+    @Test
+    void promotesTheNewestSpareThatIsNotDown() {
+        createCatalog(2, 2, 1, 0);
+        addLogNodes("us");
+        catalog = createEditor()
+                .addNodes(List.of(new NodeSpec("us-6", "us", List.of(Role.LOG), "us-6", 1, 2, 0, Map.of())));
+
+        assertThat(createEditor().drainNode("us-1", List.of(), false).topology().listActiveNodes("us", Role.LOG))
+                .containsExactly("us-2", "us-6");
+        assertThat(createEditor()
+                        .drainNode("us-1", List.of("us-6"), false)
+                        .topology()
+                        .listActiveNodes("us", Role.LOG))
+                .containsExactly("us-2", "us-5");
+    }
+
+    @Test
+    void returnsToOneLogRegionOnlyIfThatIsAllowed() {
+        createCatalog(2, 2, 1, 0);
+        addLogNodes("us");
+        assertThatThrownBy(() -> createEditor().drainNode("ap-1", List.of(), false))
+                .hasMessageContaining("--allow-single-log-region");
+
+        catalog = createEditor().drainNode("ap-1", List.of(), true);
+        catalog = createEditor().drainNode("eu-1", List.of(), false);
+        catalog = createEditor()
+                .addNodes(List.of(new NodeSpec("eu-5", "eu", List.of(Role.RELAY), "eu", 1, 0, 0, Map.of())));
+        catalog = createEditor().drainNode("eu-2", List.of(), false);
+
+        assertThat(catalog.topology().listRemainingLogNodes()).containsExactly("us-1", "us-2", "us-5");
     }
 
     @Test

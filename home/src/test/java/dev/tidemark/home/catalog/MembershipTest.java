@@ -4,7 +4,6 @@ import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
@@ -51,7 +50,7 @@ class MembershipTest extends PlacementFixture {
         for (int i = 0; i < addedCount; i++) {
             addNode("new-" + i, "eu", Role.RELAY, Role.INDEX);
         }
-        change(editor -> editor.drainNode("eu-1"));
+        change(editor -> editor.drainNode("eu-1", List.of(), false));
         change(editor -> editor.updateIndexSettings("items", "{\"number_of_replicas\":" + newReplicaCount + "}"));
 
         reconcileFully();
@@ -241,7 +240,7 @@ class MembershipTest extends PlacementFixture {
         addNode("eu-4", "eu", Role.INDEX);
         createIndex("items", 4, 0);
         downNodes.add("eu-4");
-        change(editor -> editor.drainNode("eu-4"));
+        change(editor -> editor.drainNode("eu-4", List.of(), false));
         assertThat(reconcileOnce()).isTrue();
         assertThat(listPendingCopies()).hasSize(1);
 
@@ -268,8 +267,8 @@ class MembershipTest extends PlacementFixture {
     void replacesOneVoterAtATimeAndOnlyWhileTheOthersAreUp() {
         addNode("eu-4", "eu", Role.RELAY);
         addNode("eu-5", "eu", Role.RELAY);
-        change(editor -> editor.drainNode("eu-1"));
-        change(editor -> editor.drainNode("eu-2"));
+        change(editor -> editor.drainNode("eu-1", List.of(), false));
+        change(editor -> editor.drainNode("eu-2", List.of(), false));
         downNodes.add("eu-3");
         assertThat(reconcileOnce()).isFalse();
 
@@ -290,34 +289,33 @@ class MembershipTest extends PlacementFixture {
         assertThat(catalog.topology().nodeStates()).isEqualTo(Map.of("eu-2", NodeState.DRAINED));
     }
 
-    /** An expected failure: the topology lacks the name, so its certificate keeps access. Once it passes, keep only the inner assertion. */
     @Test
     void revokesANodeThatWasRemovedBeforeTheUpgrade() {
         catalog = catalog.withClusterVersion(ClusterVersion.V0_4);
         addNode("eu-4", "eu", Role.GATEWAY);
-        change(editor -> editor.drainNode("eu-4"));
+        change(editor -> editor.drainNode("eu-4", List.of(), false));
         reconcileFully();
         change(editor -> editor.removeNode("eu-4"));
+        assertThatThrownBy(() -> change(editor -> editor.revokeNode("eu-4"))).hasMessageContaining("release 0.5.0");
         catalog = catalog.withClusterVersion(ClusterVersion.V0_5);
+        assertThatThrownBy(() -> change(editor -> editor.revokeNode("eu-1"))).hasMessageContaining("is a member");
 
-        // Release 0.4.0 stores no removed name, so only a repeated removal can supply it.
-        Throwable refusal = catchThrowable(() -> change(editor -> editor.removeNode("eu-4")));
+        change(editor -> editor.revokeNode("eu-4"));
 
-        assertThatThrownBy(() -> assertThat(catalog.topology().removedNodes())
-                        .as("after %s", refusal)
-                        .contains("eu-4"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("unknown node [eu-4]");
+        assertThat(catalog.topology().removedNodes()).containsExactly("eu-4");
+        assertThat(new MembershipEditor(createEditor()).revokeNode("eu-4")).isSameAs(catalog);
+        addNode("eu-4", "eu", Role.GATEWAY);
+        assertThat(catalog.topology().removedNodes()).isEmpty();
     }
 
     @Test
     void replacesAJoiningRelayThatHasDied() {
         addNode("eu-4", "eu", Role.RELAY);
         addNode("eu-5", "eu", Role.RELAY);
-        change(editor -> editor.drainNode("eu-1"));
+        change(editor -> editor.drainNode("eu-1", List.of(), false));
         assertThat(reconcileOnce()).isTrue();
         downNodes.add("eu-4");
-        change(editor -> editor.drainNode("eu-4"));
+        change(editor -> editor.drainNode("eu-4", List.of(), false));
 
         assertThat(reconcileOnce()).isTrue();
         assertThat(catalog.topology().listVotingRelays("eu")).containsExactly("eu-5", "eu-2", "eu-3");
@@ -329,7 +327,7 @@ class MembershipTest extends PlacementFixture {
         catalog =
                 catalog.withTopology(catalog.topology().withLogMembership(LogMembership.DEFAULT.addSpareNode("us-4")));
 
-        change(editor -> editor.drainNode("us-1"));
+        change(editor -> editor.drainNode("us-1", List.of(), false));
 
         assertThat(catalog.topology().listActiveNodes("us", Role.LOG)).containsExactly("us-2", "us-3", "us-4");
     }
@@ -338,7 +336,7 @@ class MembershipTest extends PlacementFixture {
     void keepsTheLastGatewayThatIsUp() {
         addNode("eu-4", "eu", Role.GATEWAY);
         downNodes.addAll(List.of("eu-1", "eu-2", "eu-3"));
-        change(editor -> editor.drainNode("eu-4"));
+        change(editor -> editor.drainNode("eu-4", List.of(), false));
         assertThat(reconcileOnce()).isFalse();
 
         change(editor -> editor.cancelDrain("eu-4", List.of()));
@@ -402,7 +400,7 @@ class MembershipTest extends PlacementFixture {
         catalog = catalog.withClusterVersion(ClusterVersion.V0_3);
         assertThatThrownBy(() -> addNode("eu-4", "eu", Role.LOG)).hasMessageContaining("must be in the home region");
         assertThatThrownBy(() -> addNode("eu-1", "eu", Role.INDEX)).hasMessageContaining("exists with another");
-        assertThatThrownBy(() -> change(editor -> editor.drainNode("eu-9")))
+        assertThatThrownBy(() -> change(editor -> editor.drainNode("eu-9", List.of(), false)))
                 .hasMessageContaining("unknown node [eu-9]");
         NodeSpec node = new NodeSpec("eu-4", "eu", List.of(Role.GATEWAY), "host", 1, 0, 1, Map.of());
         assertThatThrownBy(() -> change(editor -> editor.addNodes(List.of(node))))

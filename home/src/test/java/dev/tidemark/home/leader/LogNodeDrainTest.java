@@ -9,6 +9,7 @@ import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.protocol.home.AddNodesRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
@@ -17,8 +18,11 @@ import dev.tidemark.protocol.home.RemoveNodeRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogNodeDrainTest {
     private static final String NODE = "us-4";
@@ -70,6 +74,32 @@ class LogNodeDrainTest {
                 new RegionStatus("us", "us-2", Tick.ZERO, null, Map.of(), link, Map.of(), List.of("us-1"))));
 
         assertThat(getNodeStatus().drainBlocker()).isEqualTo("nodes [us-1] are down or recovering");
+    }
+
+    /** The layout is 3+3+1 with the spare eu-7. Its region sends no report, so only the Raft configuration shows which node lacks a vote. */
+    @ParameterizedTest
+    @CsvSource({"false, eu-7", "true, eu-4"})
+    void cancelsADrainWithoutDemotingAnotherMember(boolean isSuccessorAdmitted, String expectedSpare) {
+        List<Role> regionRoles = List.of(Role.RELAY, Role.INDEX, Role.GATEWAY);
+        addNodes("ap", regionRoles, "ap-1", "ap-2", "ap-3");
+        addNodes("eu", List.of(Role.LOG), "eu-4", "eu-5", "eu-6");
+        addNodes("ap", List.of(Role.LOG), "ap-4");
+        addNodes("eu", List.of(Role.LOG), "eu-7");
+        if (!isSuccessorAdmitted) {
+            home.formerMembers.add("eu-7");
+        }
+        home.call(new DrainNodeRequest("eu-4", true));
+
+        Topology topology =
+                home.call(new DrainNodeRequest("eu-4", false)).catalog().topology();
+
+        assertThat(topology.logMembership().spareNodes()).containsExactly(expectedSpare);
+    }
+
+    private void addNodes(String region, List<Role> roles, String... names) {
+        home.call(new AddNodesRequest(Stream.of(names)
+                .map(name -> new NodeSpec(name, region, roles, name, 1, 2, 3, Map.of()))
+                .toList()));
     }
 
     private void reportHomeRegion(List<String> unavailableNodes) {

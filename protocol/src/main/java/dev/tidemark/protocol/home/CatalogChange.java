@@ -22,6 +22,7 @@ public sealed interface CatalogChange
                 RemoveRegionRequest,
                 ReseedRequest,
                 RestoreIndexRequest,
+                RevokeNodeRequest,
                 UpdateAliasesRequest,
                 UpdateSettingsRequest {
     /** A change of an existing index. */

@@ -1,6 +1,8 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,7 +127,9 @@ final class NodeLoss {
     }
 
     private boolean isReplaceable(String node) {
-        return cluster.getCatalog().topology().findDrainRefusal(node).isEmpty();
+        Topology topology = cluster.getCatalog().topology();
+        Topology drained = topology.withNodeState(node, NodeState.DRAINING);
+        return drained.findUnmetRoleMinimum().isEmpty() && !topology.losesRegionToleranceIn(drained);
     }
 
     /** Prefers a voting relay, whose drain has the most steps. */

@@ -125,7 +125,8 @@ public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sh
         removedNodes.removeAll(listMembers(survivor));
         removedNodes.retainAll(listMembers(home));
         if (!removedNodes.isEmpty()) {
-            steps.add("the nodes " + removedNodes + " left after the backup: replace, drain or remove them again");
+            steps.add("the nodes " + removedNodes
+                    + " left after the backup: replace, drain or remove them again, or keep one with 'cluster add'");
         }
         String lastHome = survivor.topology().homeRegion();
         if (!lastHome.equals(base.topology().homeRegion())

@@ -164,7 +164,8 @@ class TransportTlsTest {
                         .join())
                 .isTrue();
 
-        membership.offerSnapshot(new Membership.Snapshot(2, History.EMPTY, reduced.withNodes(topology.nodes())));
+        membership.offerSnapshot(new Membership.Snapshot(
+                2, History.EMPTY, reduced.withNodes(topology.nodes()).grantAccess(List.of("b"))));
         assertThat(callEcho(removed, "a", Lane.CONTROL, new byte[1]).join()).hasSize(1);
     }
 

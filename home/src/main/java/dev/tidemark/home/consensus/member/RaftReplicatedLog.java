@@ -190,6 +190,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isMember(String node) {
+        return supervisor.findMember().stream()
+                .flatMap(member -> member.listAppliedMembers().stream())
+                .anyMatch(member -> member.node().equals(node));
+    }
+
+    @Override
     public boolean isFailoverDelayed() {
         return supervisor.getLeaderMaintenance().isFailoverDelayed();
     }

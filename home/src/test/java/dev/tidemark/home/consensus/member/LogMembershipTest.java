@@ -98,6 +98,9 @@ class LogMembershipTest {
                     cluster, 1, cluster.getTopology().withLogMembership(LogMembership.DEFAULT.withReplacedNode(lost)));
             await().until(() -> cluster.awaitLeader().log().hasLeftGroup("log3"));
             assertThat(cluster.awaitLeader().log().hasLeftGroup(lost)).isFalse();
+            assertThat(List.of(lost, "log3"))
+                    .filteredOn(cluster.awaitLeader().log()::isMember)
+                    .containsExactly(lost);
 
             cluster.startNode("log3");
             await().pollInterval(Duration.ofMillis(1))
