@@ -1,12 +1,16 @@
-# 1201. Oversized nested documents exhaust a small heap during a rebuild (open)
+# 1201. Oversized nested documents exhausted a small heap during a rebuild
 
 **Found by** an independent model tester of the core, on real processes. It is a remainder of 927.
 
-**How it shows.** With a heap of 512 MB and a rebuild that awaits its cutover, three saved documents of 1.9 million n-grams in `nested` objects end a node, and then every node at its restart. Four pass without the rebuild.
-The manual asks for 1 GB. With that, four passed, and eight gave no verdict in time.
+**How it showed.** With a heap of 512 MB and a rebuild that awaits its cutover, two or three saved documents of 1.9 million n-grams in `nested` objects ended a node, and then every node at its restart. Four passed without the rebuild.
 
-**Cause,** by reading. `LuceneNodeStorage` has separate `OversizedBuffers` for live and for yielding work, each with at least one permit. So a node indexes the record for both generations at once.
+**Cause.** `LuceneNodeStorage` had separate `OversizedBuffers` for live and for yielding work, each with at least one permit. So a node indexed the record for both generations at once.
 
-**Open.** No fix has been tried. The tester proposes one shared permit where the heap cannot hold two such documents, whose holder runs at live priority.
+**Fix.** A node has one set of permits, sized by both pools. Live records get a permit first. While one waits for a shard that yields, `CpuScheduler` runs all tasks of that shard as `apply`.
 
-**Test.** `stress_oversized_documents_during_rebuild --nested --heap 512m` is expected to fail.
+**Rejected.** Running each holder at live priority, as the tester proposed. The holder also waits for its shard's flushes, which have other threads. And a rebuild of such documents would take a core from searches although nobody waits.
+
+**Cost.** On a small heap, an oversized live record can wait for one oversized document of a rebuild.
+
+**Tests.** `OversizedBuffersTest.documentWaitsUntilTheOversizedBufferOfAnotherShardIsOnDisk` with both priorities, `liveRecordGetsThePermitBeforeAnEarlierBackfill`, and `CpuSchedulerTest.rebuildDoesNotYieldWhileALiveRecordWaitsForIt`.
+`stress_oversized_documents_during_rebuild --nested --heap 512m` failed before the fix, and passes.

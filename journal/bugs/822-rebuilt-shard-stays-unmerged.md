@@ -1,11 +1,10 @@
-# 822. Searches get 429 for minutes after a rebuild's cutover (open)
+**Fix.** After its last chunk, the backfill of a generation that does not serve starts every merge that doubles its largest input. It ends only after those, and the merges that were running. The other copies fetch the result, so none of them merges.
+The last chunk counts as pending meanwhile, so no commit or report has a new state, and a resumed backfill waits again. Later merges of live records are not awaited. A rebuild's large merge now has its share of the class like any other task.
 
-**Found by** [the regional run](../marketplace-peak.md#question-4-do-rebuilds-now-end-at-the-regional-peak-and-do-increments-hold-over-the-wan), once.
+**Rejected.** A larger share for the merges after the cutover: it takes the CPU from searches when they cost the most, on every copy.
 
-**How it showed.** A local rebuild cut over with commits of up to 1,950 files, and about 5 GB for 2.8 GB of merged data. Under 15,000 searches/s and 100,000 increments/s, 6% of the searches were then refused.
-After seven minutes, one replica still had 70 segments, where the others had 3 to 5. All four nodes of that shard were saturated, and the other eight were not. The replica merged within two minutes once the load stopped.
+**Limit.** The merges need a second copy of the shard on disk. If less than twice its size is free beyond the reserve, the shard cuts over as before, since only the deletion of the previous generation makes room.
 
-**Cause, by inference.** A parallel backfill writes small segments, and the cutover does not wait for their merges. They make searches slow, and queued searches hold large merges to 1/32 or 1/16 of the cores.
-That does not explain the three saturated nodes with few segments. The most incremented listings may have been in that shard.
+**Cost.** A rebuild takes one more merge of each shard, by the policy's estimate 15 s of CPU per GB, and its copies fetch the merged files. The regional peak has not been run again, so the effect on its refusals is not measured.
 
-**To do.** Repeat it without increments. Then compare a larger share for the merges of a shard with many segments against a cutover that waits for them. There is no test yet.
+**Test.** `FinalMergeTest`: six segments before the fix, and one after.

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class Backfill {
     private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(50);
     private static final int FAILURES_PER_WARNING = 500;
 
     /** Above this count of recent ids, the requested range is reduced. */
@@ -56,10 +57,13 @@ public final class Backfill {
         }
     }
 
+    private record IndexedChunk(int documentCount, boolean awaitsMerges) {}
+
     private final Environment environment;
     private final TaskScope scope;
     private final ShardId shard;
     private final ChunkSource source;
+    private final ShardWriter shardWriter;
     private final BackfillWriter writer;
     private final ChunkSizer sizer = new ChunkSizer();
 
@@ -93,11 +97,12 @@ public final class Backfill {
         this.scope = scope;
         this.shard = shard;
         this.source = source;
+        shardWriter = writer;
         this.writer = new BackfillWriter(writer, progress.liveFromSeqNo(), startsEmpty);
         this.progress = progress;
     }
 
-    /** Starts beside a subscription after {@code seqNo}. {@code onComplete} runs when the last chunk is indexed. */
+    /** Starts beside a subscription after {@code seqNo}. {@code onComplete} runs when the last chunk is indexed, and the final merges have ended. */
     public void start(long seqNo, History history, Runnable onComplete) {
         this.onComplete = onComplete;
         dispatchedSeqNo = seqNo;
@@ -264,11 +269,29 @@ public final class Backfill {
         BackfillChunk chunk = slices.isEmpty() || !slices.getFirst().accepted ? null : slices.getFirst().chunk;
         if (chunk != null && !indexing) {
             indexing = true;
+            boolean isLast =
+                    progress.advanceCursor(chunk.range(), chunk.mark(), 0).isComplete();
             scope.submitTask(
                     environment.executor(),
-                    () -> writer.applyChunk(chunk.payload()),
-                    documentCount -> advanceCursor(chunk, documentCount));
+                    () -> new IndexedChunk(
+                            writer.applyChunk(chunk.payload()), isLast && shardWriter.startFinalMerges()),
+                    indexed -> awaitFinalMerges(
+                            !indexed.awaitsMerges(), () -> advanceCursor(chunk, indexed.documentCount())));
         }
+    }
+
+    /** The last chunk stays pending meanwhile, so a replica that resumes from a progress commit waits for the merges too. */
+    private void awaitFinalMerges(boolean merged, Runnable onMerged) {
+        if (merged) {
+            onMerged.run();
+            return;
+        }
+        scope.scheduleTask(
+                MERGE_POLL_INTERVAL,
+                () -> scope.submitTask(
+                        environment.executor(),
+                        shardWriter::pollFinalMerges,
+                        ended -> awaitFinalMerges(ended, onMerged)));
     }
 
     private void advanceCursor(BackfillChunk chunk, int documentCount) {

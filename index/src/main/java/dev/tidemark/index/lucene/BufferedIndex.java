@@ -114,7 +114,7 @@ final class BufferedIndex {
     }
 
     private void addDocument(DocumentRecord.Put put, boolean limitsSteps, long maxBufferBytes) throws IOException {
-        try (OversizedBuffers.Meter meter = services.getOversizedBuffers().openMeter(buffer, maxBufferBytes)) {
+        try (OversizedBuffers.Meter meter = services.openMeter(buffer, maxBufferBytes)) {
             buffer.addDocument(put, limitsSteps, meter, services::reportUnindexed);
             // This precedes any flush, whose next buffer would keep the vocabularies.
             if (vocabularies.getAllocatedBytes() > maxBufferBytes / (buffer.isSearchable() ? 2 : 1)) {

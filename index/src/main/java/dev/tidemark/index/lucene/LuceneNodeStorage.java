@@ -20,9 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -47,8 +49,7 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final MappingBudget mappingBudget;
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes;
-    private final OversizedBuffers oversizedLiveBuffers;
-    private final OversizedBuffers oversizedBackfillBuffers;
+    private final OversizedBuffers oversizedBuffers;
 
     private final UnreadableCommits unreadableCommits = new UnreadableCommits();
     private final AtomicInteger backfillCount = new AtomicInteger();
@@ -66,6 +67,9 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     /** Guarded by this. */
     private final List<LuceneWriter> writers = new ArrayList<>();
+
+    /** Guarded by this. */
+    private final Set<LuceneShardStorage> openShards = new HashSet<>();
 
     public LuceneNodeStorage(Path path, IndexMetrics metrics, HeapBudget heap) {
         this(path, metrics, heap, FileNamingDirectory::new, MappingBudget.readProcessLimit());
@@ -94,8 +98,9 @@ public final class LuceneNodeStorage implements NodeStorage {
             long maxMappingCount) {
         mappingBudget = new MappingBudget(maxMappingCount);
         bufferBudgetBytes = heap.getBytes(Pool.LIVE_BUFFERS);
-        oversizedLiveBuffers = new OversizedBuffers(bufferBudgetBytes);
-        oversizedBackfillBuffers = new OversizedBuffers(heap.getBytes(Pool.BACKFILL_BUFFERS));
+        oversizedBuffers = new OversizedBuffers(
+                bufferBudgetBytes + heap.getBytes(Pool.BACKFILL_BUFFERS),
+                shards -> taskRunner.setBlockingShards(shards));
         backfillLimits = BackfillLimits.createLimits(
                 heap.getBytes(Pool.BACKFILL_BUFFERS), Runtime.getRuntime().availableProcessors());
         this.path = path;
@@ -126,8 +131,17 @@ public final class LuceneNodeStorage implements NodeStorage {
     }
 
     @Override
-    public ShardStorage openShard(ShardId shard, Layout layout, Consumer<Throwable> onFailure) {
-        return new LuceneShardStorage(this, shard, layout, path.resolve(shard.toString()), onFailure);
+    public synchronized ShardStorage openShard(ShardId shard, Layout layout, Consumer<Throwable> onFailure) {
+        LuceneShardStorage storage =
+                new LuceneShardStorage(this, shard, layout, path.resolve(shard.toString()), onFailure);
+        openShards.add(storage);
+        distributeBufferBudget();
+        return storage;
+    }
+
+    synchronized void unregisterShard(LuceneShardStorage storage) {
+        openShards.remove(storage);
+        distributeBufferBudget();
     }
 
     @Override
@@ -242,9 +256,8 @@ public final class LuceneNodeStorage implements NodeStorage {
         segmentWarmer.warmSegments(shard, segments);
     }
 
-    /** Work that yields its core has permits of its own, so that live records never wait for it. */
-    OversizedBuffers getOversizedBuffers(boolean yielding) {
-        return yielding ? oversizedBackfillBuffers : oversizedLiveBuffers;
+    OversizedBuffers getOversizedBuffers() {
+        return oversizedBuffers;
     }
 
     UnreadableCommits getUnreadableCommits() {
@@ -308,8 +321,8 @@ public final class LuceneNodeStorage implements NodeStorage {
         }
     }
 
-    /** Returns one writer's share of the heap for live buffers. */
+    /** Returns one writer's share of the heap for live buffers. It counts the shards without a writer, which all are at a start. */
     synchronized long computeBufferBytes() {
-        return clampBufferBytes(bufferBudgetBytes / Math.max(1, writers.size()));
+        return clampBufferBytes(bufferBudgetBytes / Math.max(1, Math.max(writers.size(), openShards.size())));
     }
 }

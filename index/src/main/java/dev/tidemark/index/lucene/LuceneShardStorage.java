@@ -193,9 +193,8 @@ final class LuceneShardStorage implements ShardStorage {
     public Snapshot openSnapshot(Commit commit) throws IOException {
         checkLayout(commit);
         BufferSegment buffer = new BufferSegment(Schema.of(layout), new Vocabularies(), null);
-        try (OversizedBuffers.Meter meter = node.getOversizedBuffers(
-                        node.getTaskRunner().isBackground(shard))
-                .openMeter(buffer, node.computeBufferBytes())) {
+        try (OversizedBuffers.Meter meter = node.getOversizedBuffers()
+                .openMeter(shard, node.getTaskRunner().isBackground(shard), buffer, node.computeBufferBytes())) {
             LuceneSnapshot snapshot = readCommit(commit, buffer, meter);
             if (!meter.isBufferOversized()) {
                 return snapshot;
@@ -370,6 +369,7 @@ final class LuceneShardStorage implements ShardStorage {
 
     @Override
     public void close() {
+        node.unregisterShard(this);
         writers.forEach(LuceneWriter::destroy);
     }
 

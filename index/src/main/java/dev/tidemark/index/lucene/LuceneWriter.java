@@ -230,6 +230,31 @@ final class LuceneWriter implements ShardWriter {
     }
 
     @Override
+    public synchronized boolean startFinalMerges() throws IOException {
+        // A commit keeps the inputs on disk. Without space for both, the merges follow the deletion of the previous
+        // generation.
+        if (!node.getTaskRunner().isBackground(shard) || !node.hasSpaceToReplace(path)) {
+            return false;
+        }
+        finishLoad();
+        getIndex().makeSearchable();
+        getIndex().adoptNewSegments();
+        mergePolicy.requestFinalMerges();
+        services.requestMerges();
+        return true;
+    }
+
+    @Override
+    public synchronized boolean pollFinalMerges() throws IOException {
+        if (mergePolicy.hasFinalMerges() && node.getTaskRunner().isBackground(shard)) {
+            getIndex().pollNewSegments();
+            return false;
+        }
+        getIndex().adoptNewSegments();
+        return true;
+    }
+
+    @Override
     public void close() {
         try {
             releaseReaders();
@@ -461,8 +486,9 @@ final class LuceneWriter implements ShardWriter {
         }
 
         @Override
-        public OversizedBuffers getOversizedBuffers() {
-            return node.getOversizedBuffers(backfilling || node.getTaskRunner().isBackground(shard));
+        public OversizedBuffers.Meter openMeter(BufferSegment buffer, long maxBufferBytes) {
+            boolean yielding = backfilling || node.getTaskRunner().isBackground(shard);
+            return node.getOversizedBuffers().openMeter(shard, yielding, buffer, maxBufferBytes);
         }
 
         @Override

@@ -182,8 +182,7 @@ final class SegmentLoader {
                     : buffer;
             buffer = target;
             target.setSchema(batch.schema());
-            try (OversizedBuffers.Meter meter =
-                    services.getOversizedBuffers().openMeter(target, batch.maxBufferBytes())) {
+            try (OversizedBuffers.Meter meter = services.openMeter(target, batch.maxBufferBytes())) {
                 target.addDocument(put, batch.limitsSteps(), meter, services::reportUnindexed);
                 idHashes.add(put.id().hashCode());
                 if (vocabularies.getAllocatedBytes() > batch.maxBufferBytes()) {

@@ -3,8 +3,10 @@ package dev.tidemark.index.lucene;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -73,6 +75,9 @@ final class ShardMergePolicy extends FilterMergePolicy {
 
     private volatile boolean backfilling;
 
+    /** The inputs of the unfinished merges that precede a cutover. Null while their selection is requested. Guarded by this. */
+    private @Nullable Set<SegmentCommitInfo> finalInputs = Set.of();
+
     /** {@code memoryBytes} is the node's physical memory. The segments that {@code needsUpgrade} selects are rewritten, one merge at a time. */
     ShardMergePolicy(
             DiskBudget diskBudget,
@@ -95,6 +100,16 @@ final class ShardMergePolicy extends FilterMergePolicy {
         this.backfilling = backfilling;
     }
 
+    /** Makes the next selection take every merge that doubles its largest input. */
+    synchronized void requestFinalMerges() {
+        finalInputs = null;
+    }
+
+    /** Returns false after the first selection that finds those merges ended, and the ones that were running beside them. */
+    synchronized boolean hasFinalMerges() {
+        return finalInputs == null || !finalInputs.isEmpty();
+    }
+
     void recordSearch() {
         searchCount.increment();
     }
@@ -109,8 +124,8 @@ final class ShardMergePolicy extends FilterMergePolicy {
 
     /** The writer holds its lock during this call. */
     @Override
-    public @Nullable MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos segments, MergeContext context)
-            throws IOException {
+    public synchronized @Nullable MergeSpecification findMerges(
+            MergeTrigger trigger, SegmentInfos segments, MergeContext context) throws IOException {
         long spaceBytes = searchCount.sum() > 0 ? diskBudget.getMaxServingMergeBytes() : diskBudget.getMaxMergeBytes();
         double maxDeletedPercent = spaceBytes < segmentLimitBytes
                 ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent())
@@ -118,11 +133,13 @@ final class ShardMergePolicy extends FilterMergePolicy {
         // A segment somewhat above the limit still fits the disk when it is rewritten alone.
         List<Candidate> candidates = listCandidates(segments, spaceBytes + diskBudget.getMaxMergeBytes(), context);
         boolean upgrading = context.getMergingSegments().stream().anyMatch(needsUpgrade);
+        int growthFactor =
+                finalInputs == null ? LIMITED_GROWTH_FACTOR : backfilling ? BACKFILL_GROWTH_FACTOR : GROWTH_FACTOR;
         MergeSpecification specification = new MergeSpecification();
         while (!candidates.isEmpty()) {
             Candidate largest = candidates.removeLast();
             List<Candidate> inputs = selectInputs(largest, candidates, Math.min(segmentLimitBytes, spaceBytes));
-            if (hasGrown(inputs, candidates)
+            if (hasGrown(inputs, candidates, growthFactor)
                     || exceedsMergeCost(inputs)
                     || largest.liveCount() < largest.segment().info.maxDoc() * (1 - maxDeletedPercent / 100)
                     || (!upgrading && needsUpgrade.test(largest.segment()))) {
@@ -133,7 +150,19 @@ final class ShardMergePolicy extends FilterMergePolicy {
                 specification.add(merge);
             }
         }
+        updateFinalInputs(specification, context);
         return specification.merges.isEmpty() ? null : specification;
+    }
+
+    /** After their selection the inputs only become fewer, so the merges of later live records cannot postpone a cutover. */
+    private void updateFinalInputs(MergeSpecification specification, MergeContext context) {
+        Set<SegmentCommitInfo> inputs = new HashSet<>(context.getMergingSegments());
+        if (finalInputs == null) {
+            specification.merges.forEach(merge -> inputs.addAll(merge.segments));
+        } else {
+            inputs.retainAll(finalInputs);
+        }
+        finalInputs = inputs;
     }
 
     /** Returns the segments that are not merging, by ascending {@code liveBytes}. */
@@ -170,14 +199,13 @@ final class ShardMergePolicy extends FilterMergePolicy {
     }
 
     /** Returns whether the result of {@code inputs} is large enough beside the first of them. */
-    private boolean hasGrown(List<Candidate> inputs, List<Candidate> smaller) {
+    private static boolean hasGrown(List<Candidate> inputs, List<Candidate> smaller, int growthFactor) {
         long resultBytes = sumLiveBytes(inputs);
         if (resultBytes < SMALL_MERGE_BYTES) {
             return inputs.size() >= SMALL_MERGE_INPUT_COUNT;
         }
         long largestBytes = inputs.getFirst().liveBytes();
-        return largestBytes + sumLiveBytes(smaller)
-                        >= largestBytes * (backfilling ? BACKFILL_GROWTH_FACTOR : GROWTH_FACTOR)
+        return largestBytes + sumLiveBytes(smaller) >= largestBytes * growthFactor
                 && resultBytes >= largestBytes * LIMITED_GROWTH_FACTOR;
     }
 

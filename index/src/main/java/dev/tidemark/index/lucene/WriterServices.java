@@ -21,8 +21,8 @@ interface WriterServices extends UpdateStore.Scheduler {
     /** Runs {@code flush} on the calling thread, or throws if the disk is almost full. */
     void runFlush(TaskScope.Action flush) throws IOException;
 
-    /** Returns the permits that this writer shares with the others of its priority. */
-    OversizedBuffers getOversizedBuffers();
+    /** See {@link OversizedBuffers#openMeter}. */
+    OversizedBuffers.Meter openMeter(BufferSegment buffer, long maxBufferBytes);
 
     /** Lets the merge policy select merges, without blocking. */
     void requestMerges();

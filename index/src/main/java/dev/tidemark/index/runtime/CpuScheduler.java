@@ -61,6 +61,17 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     /** A longer wait, such as a pause of the process, does not lengthen the next quantum further. */
     private static final long MAX_QUANTUM_NANOS = 20 * QUANTUM_NANOS;
 
+    /**
+     * Background work pauses for the first part of each cycle of a congestion. One that outlasts the pause is not its effect, and
+     * must not stop a rebuild. The next cycle tests that again.
+     */
+    private static final long CONGESTION_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final long CONGESTION_CYCLE_NANOS = 3 * CONGESTION_PAUSE_NANOS;
+
+    /** A paused task runs one quantum after this time, so that a peer's short request does not time out. */
+    private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
     private static final int STORAGE_THREAD_COUNT = 8;
 
     /** A replica that catches up runs steps of seconds. The other replicas must not wait for its thread. */
@@ -95,6 +106,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     private final AtomicInteger pendingStepCount = new AtomicInteger();
 
     private volatile Set<ShardId> backgroundShards = Set.of();
+    private volatile Set<ShardId> blockingShards = Set.of();
 
     private volatile Runnable quantumListener = () -> {};
     private final StarvationTimer starvationTimer = new StarvationTimer();
@@ -131,7 +143,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         readQueue = new ReadQueue(
                 loop,
                 readLimits,
-                createExecutor(TaskKind.OTHER, () -> WorkClass.SEARCH, searchPool, searchPool),
+                createExecutor(TaskKind.OTHER, null, () -> WorkClass.SEARCH, searchPool, searchPool),
                 this::countApplyTasks,
                 metrics.timer("tidemark.search.queue.delay"));
         Gauge.builder("tidemark.search.queue.size", readQueue, ReadQueue::getQueueSize)
@@ -165,7 +177,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
 
     /** Returns the executor for file operations that belong to no shard. */
     public Executor getStorageExecutor() {
-        return createExecutor(TaskKind.OTHER, () -> WorkClass.STORAGE, servingPools.disk(), servingPools.disk());
+        return createExecutor(TaskKind.OTHER, null, () -> WorkClass.STORAGE, servingPools.disk(), servingPools.disk());
     }
 
     @Override
@@ -173,16 +185,19 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         return new IndexExecutors(
                 createExecutor(
                         TaskKind.LIVE_STEP,
+                        shard,
                         () -> classifyWork(shard, WorkClass.APPLY),
                         servingPools.live(),
                         backgroundPools.live()),
                 createExecutor(
                         TaskKind.OTHER,
+                        shard,
                         () -> classifyWork(shard, WorkClass.MAINTENANCE),
                         servingPools.bulk(),
                         backgroundPools.bulk()),
                 createExecutor(
                         TaskKind.OTHER,
+                        shard,
                         () -> classifyWork(shard, WorkClass.STORAGE),
                         servingPools.disk(),
                         backgroundPools.disk()));
@@ -191,7 +206,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     @Override
     public Executor getScanExecutor() {
         return createExecutor(
-                TaskKind.OTHER, () -> WorkClass.BACKGROUND, backgroundPools.bulk(), backgroundPools.bulk());
+                TaskKind.OTHER, null, () -> WorkClass.BACKGROUND, backgroundPools.bulk(), backgroundPools.bulk());
     }
 
     @Override
@@ -200,15 +215,20 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     }
 
     @Override
+    public void setBlockingShards(Set<ShardId> shards) {
+        blockingShards = shards;
+    }
+
+    @Override
     public void runTask(ShardId shard, WorkClass servingClass, TaskScope.Action action) throws IOException {
-        try (RunningTask _ = startTask(TaskKind.OTHER, () -> classifyWork(shard, servingClass))) {
+        try (RunningTask _ = startTask(TaskKind.OTHER, shard, () -> classifyWork(shard, servingClass))) {
             action.run();
         }
     }
 
     @Override
     public void runLargeMerge(ShardId shard, TaskScope.Action action) throws IOException {
-        try (RunningTask _ = startTask(TaskKind.LARGE_MERGE, () -> classifyWork(shard, WorkClass.MAINTENANCE))) {
+        try (RunningTask _ = startTask(TaskKind.LARGE_MERGE, shard, () -> classifyWork(shard, WorkClass.MAINTENANCE))) {
             action.run();
         }
     }
@@ -224,18 +244,26 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         pools.forEach(ThreadPoolExecutor::shutdown);
     }
 
+    static boolean isPauseDue(long congestionNanos) {
+        return congestionNanos > 0 && congestionNanos % CONGESTION_CYCLE_NANOS < CONGESTION_PAUSE_NANOS;
+    }
+
     private WorkClass classifyWork(ShardId shard, WorkClass servingClass) {
         return isBackground(shard) ? WorkClass.BACKGROUND : servingClass;
     }
 
     private Executor createExecutor(
-            TaskKind kind, Supplier<WorkClass> classifier, Executor servingPool, Executor backgroundPool) {
+            TaskKind kind,
+            @Nullable ShardId shard,
+            Supplier<WorkClass> classifier,
+            Executor servingPool,
+            Executor backgroundPool) {
         return action -> {
             WorkClass workClass = classifier.get();
             int stepCount = workClass == WorkClass.APPLY ? 1 : 0;
             pendingStepCount.addAndGet(stepCount);
             (workClass == WorkClass.BACKGROUND ? backgroundPool : servingPool).execute(() -> {
-                try (RunningTask _ = startTask(kind, classifier)) {
+                try (RunningTask _ = startTask(kind, shard, classifier)) {
                     action.run();
                 } finally {
                     pendingStepCount.addAndGet(-stepCount);
@@ -244,8 +272,9 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         };
     }
 
-    private RunningTask startTask(TaskKind kind, Supplier<WorkClass> classifier) {
-        RunningTask task = new RunningTask(kind, classifier);
+    private RunningTask startTask(TaskKind kind, @Nullable ShardId shard, Supplier<WorkClass> classifier) {
+        RunningTask task = new RunningTask(
+                kind, () -> shard != null && blockingShards.contains(shard) ? WorkClass.APPLY : classifier.get());
         if (kind == TaskKind.LARGE_MERGE) {
             runningTasks.addLast(task);
         } else {
@@ -350,7 +379,9 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 Thread.yield();
             }
             long quantumNanos = QUANTUM_NANOS;
-            if (workClass.isYielding()) {
+            if (isPaused()) {
+                awaitPauseEnd();
+            } else if (workClass.isYielding()) {
                 quantumNanos = awaitQuantum();
             } else if (workClass == WorkClass.APPLY && kind == TaskKind.OTHER) {
                 quantumNanos = shareCore();
@@ -366,6 +397,20 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
             recordCpuTime();
         }
 
+        private boolean isPaused() {
+            return workClass == WorkClass.BACKGROUND && isPauseDue(readQueue.getCongestionNanos());
+        }
+
+        private void awaitPauseEnd() {
+            long startNanos = System.nanoTime();
+            waiting = true;
+            while (isPaused() && System.nanoTime() - startNanos < MAX_PAUSE_NANOS) {
+                LockSupport.parkNanos(MAX_QUANTUM_NANOS);
+                workClass = classifier.get();
+            }
+            waiting = false;
+        }
+
         /**
          * Sleeps if tasks of a higher priority need every core of this node, as delayed searches do against background work
          * and large merges. Otherwise it yields to whatever the kernel has queued on this core. Returns the quantum that
@@ -375,7 +420,6 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
             long startNanos = System.nanoTime();
             boolean background = workClass == WorkClass.BACKGROUND;
             boolean lagging = false;
-            boolean hasLiveStep = false;
             boolean hasRebuildTask = false;
             int precedingCount = 0;
             int sameClassCount = 0;
@@ -387,7 +431,6 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 precedingCount += runnable && (order < 0 || (order == 0 && preceding)) ? 1 : 0;
                 boolean competing = order == 0 && (runnable || task.waiting);
                 sameClassCount += competing ? 1 : 0;
-                hasLiveStep |= competing && task.kind == TaskKind.LIVE_STEP;
                 hasRebuildTask |= task.workClass == WorkClass.BACKGROUND && (runnable || task.waiting);
                 // A step that waits for a flush or for the writer's lock counts too, so the whole class gets the share.
                 lagging |= background
@@ -396,8 +439,8 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                         && startNanos - task.createdNanos > LAGGING_STEP_NANOS;
             }
             boolean starved = starvationTimer.hasExpired();
-            if (kind == TaskKind.LARGE_MERGE && saturated && (background ? hasLiveStep : hasRebuildTask && !starved)) {
-                // The node has too little CPU for both, and the cutover does not need the merge.
+            if (kind == TaskKind.LARGE_MERGE && saturated && !background && hasRebuildTask && !starved) {
+                // The node has too little CPU for both, and the rebuild replaces this generation.
                 LockSupport.parkNanos(MAX_QUANTUM_NANOS);
                 return QUANTUM_NANOS;
             }

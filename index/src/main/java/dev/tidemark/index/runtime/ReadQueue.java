@@ -39,6 +39,9 @@ public final class ReadQueue {
     /** The queueing delay from which background work gets only its minimum share. */
     private static final long SUSPENSION_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
+    /** A backlog with this queueing delay begins a congestion, which a shorter delay ends. */
+    private static final long CONGESTION_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
     /** The queueing delay at which a read is shed, once half of it has lasted for {@link #OVERLOAD_NANOS}. */
     private static final long SHEDDING_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -57,6 +60,7 @@ public final class ReadQueue {
     private final Timer delayTimer;
     private final CountDownLatch drained = new CountDownLatch(1);
     private volatile boolean delayed;
+    private volatile long congestionNanos;
 
     // All guarded by this.
     private final Queue<Task<?>> firstRounds = new ArrayDeque<>();
@@ -152,6 +156,7 @@ public final class ReadQueue {
             startWorkers(getQueueSize() + 1);
         }
         delayed = false;
+        congestionNanos = 0;
         return drained.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
@@ -162,6 +167,11 @@ public final class ReadQueue {
     /** Returns whether a queued read has waited for {@link #SUSPENSION_DELAY_NANOS}. */
     boolean isDelayed() {
         return delayed;
+    }
+
+    /** Returns for how long the queue has been close to shedding reads, or 0 if it is not. */
+    long getCongestionNanos() {
+        return congestionNanos;
     }
 
     /** Returns the total time for which {@link #isDelayed} has been true. */
@@ -213,6 +223,13 @@ public final class ReadQueue {
         shedReads(nowNanos);
         long waitNanos = Math.max(getWaitNanos(firstRounds, nowNanos), getWaitNanos(laterRounds, nowNanos));
         delayedNanos += delayed ? nowNanos - lastCheckNanos : 0;
+        if (waitNanos < loop.scaleTimeout(CONGESTION_DELAY_NANOS)) {
+            congestionNanos = 0;
+        } else if (congestionNanos > 0) {
+            congestionNanos += nowNanos - lastCheckNanos;
+        } else if (hasBacklog()) {
+            congestionNanos = 1;
+        }
         lastCheckNanos = nowNanos;
         delayed = waitNanos >= loop.scaleTimeout(SUSPENSION_DELAY_NANOS);
         if (waitNanos >= MAX_WAIT_NANOS) {

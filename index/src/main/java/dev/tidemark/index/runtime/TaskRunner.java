@@ -2,6 +2,7 @@ package dev.tidemark.index.runtime;
 
 import dev.tidemark.core.catalog.ShardId;
 import java.io.IOException;
+import java.util.Set;
 
 /** Schedules work that has a thread of its own, such as a flush or a merge. */
 public interface TaskRunner {
@@ -12,6 +13,9 @@ public interface TaskRunner {
     default void runLargeMerge(ShardId shard, TaskScope.Action action) throws IOException {
         runTask(shard, WorkClass.MAINTENANCE, action);
     }
+
+    /** Replaces the set of shards for which a live record waits. Their tasks do not yield meanwhile. It does not block. */
+    default void setBlockingShards(Set<ShardId> shards) {}
 
     /** Returns whether the work of {@code shard} is {@link WorkClass#BACKGROUND} at this moment. */
     default boolean isBackground(ShardId shard) {

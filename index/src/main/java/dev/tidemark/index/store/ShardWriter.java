@@ -46,6 +46,19 @@ public interface ShardWriter extends AutoCloseable {
         return false;
     }
 
+    /**
+     * Follows the last chunk of a backfill. If the generation does not serve, it starts the merges that searches would need at once.
+     * Returns whether the caller must wait for {@link #pollFinalMerges}.
+     */
+    default boolean startFinalMerges() throws IOException {
+        return false;
+    }
+
+    /** Returns true once the next snapshot has the results of {@link #startFinalMerges}, or the generation serves. It waits for no merge. */
+    default boolean pollFinalMerges() throws IOException {
+        return true;
+    }
+
     /** Ends the writes. Open snapshots stay valid, and can still be committed. */
     @Override
     void close();

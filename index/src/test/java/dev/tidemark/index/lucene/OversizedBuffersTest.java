@@ -10,19 +10,26 @@ import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.TaskRunner;
+import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.runtime.WorkClass;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.ShardWriter.Mode;
 import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.mapping.Schema;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -36,7 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each node here has the smallest buffers, of 1 MB, and one permit of each priority. */
+/** Each node here has the smallest buffers, of 1 MB, and one permit. */
 class OversizedBuffersTest {
     private static final long SMALL_HEAP_BYTES = 1 << 20;
     private static final Layout LAYOUT = new Layout(2, 0, false, "{}", """
@@ -65,8 +72,10 @@ class OversizedBuffersTest {
         }
     }
 
-    @Test
-    void copiesTheOversizedRecordsOfACommitToDisk() throws IOException {
+    /** In the second case the records fit the heap of one shard, and no shard has opened its writer yet. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1024, 128"})
+    void copiesTheOversizedRecordsOfACommitToDisk(long heapMegabytes, int shardCount) throws IOException {
         ShardStorage largeStorage = openStorage(createNode(1L << 30), 0);
         ShardWriter writer = largeStorage.openWriter(null);
         writer.applyRecord(createPut(DISTINCT_TERMS), Mode.LIVE);
@@ -76,7 +85,11 @@ class OversizedBuffersTest {
         }
         largeStorage.close();
 
-        ShardStorage storage = openStorage(createNode(SMALL_HEAP_BYTES), 0);
+        LuceneNodeStorage node = createNode(heapMegabytes << 20);
+        for (int shardNumber = 1; shardNumber < shardCount; shardNumber++) {
+            openStorage(node, shardNumber);
+        }
+        ShardStorage storage = openStorage(node, 0);
         try (Snapshot snapshot = storage.openSnapshot(storage.loadCommits().getFirst())) {
             assertDocumentIsOnDisk(snapshot);
         }
@@ -85,14 +98,16 @@ class OversizedBuffersTest {
     /** The repeated values take under 2 MB in the buffer, but more as Lucene fields. */
     @ParameterizedTest
     @CsvSource({
-        "LIVE, 1, terms",
-        "LIVE, 1, nested",
-        "LIVE, 1, numbers",
-        "BACKFILL, 1, terms",
-        "BACKFILL_ABSENT, 4, terms"
+        "LIVE, LIVE, 1, terms",
+        "LIVE, LIVE, 1, nested",
+        "LIVE, LIVE, 1, numbers",
+        "BACKFILL, BACKFILL, 1, terms",
+        "BACKFILL_ABSENT, BACKFILL_ABSENT, 4, terms",
+        "LIVE, BACKFILL, 1, nested",
+        "BACKFILL, LIVE, 1, nested"
     })
-    void documentWaitsUntilTheOversizedBufferOfAnotherShardIsOnDisk(Mode mode, int threadCount, String kind)
-            throws Exception {
+    void documentWaitsUntilTheOversizedBufferOfAnotherShardIsOnDisk(
+            Mode firstMode, Mode secondMode, int threadCount, String kind) throws Exception {
         String source = switch (kind) {
             case "nested" -> "{\"reviews\": [" + repeatElement("{\"text\": \"" + joinWords(100) + "\"}", 200) + "]}";
             case "numbers" -> "{\"numbers\": [" + repeatElement("1", 40_000) + "]}";
@@ -102,7 +117,9 @@ class OversizedBuffersTest {
         node.setBackfillLimits(new BackfillLimits(SMALL_HEAP_BYTES, threadCount, 1));
         ShardWriter firstWriter = openStorage(node, 0).openWriter(null);
         ShardWriter secondWriter = openStorage(node, 1).openWriter(null);
-        OversizedBuffers buffers = node.getOversizedBuffers(mode != Mode.LIVE);
+        OversizedBuffers buffers = node.getOversizedBuffers();
+        RecordingRunner runner = new RecordingRunner();
+        node.setTaskRunner(runner);
         CompletableFuture<Void> flushStarted = new CompletableFuture<>();
         CompletableFuture<Void> flushAllowed = new CompletableFuture<>();
         node.setSegmentWarmer((shard, _) -> {
@@ -113,17 +130,62 @@ class OversizedBuffersTest {
         });
 
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
-            Future<Integer> firstCount = executor.submit(() -> indexDocument(firstWriter, DISTINCT_TERMS, mode));
+            Future<Integer> firstCount = executor.submit(() -> indexDocument(firstWriter, DISTINCT_TERMS, firstMode));
             Future<Integer> secondCount;
             try {
                 UpdatedShardFixture.waitUntil(flushStarted::isDone);
-                secondCount = executor.submit(() -> indexDocument(secondWriter, source, mode));
+                secondCount = executor.submit(() -> indexDocument(secondWriter, source, secondMode));
                 UpdatedShardFixture.waitUntil(() -> secondCount.isDone() || buffers.getWaitingThreadCount() > 0);
                 assertThat(secondCount).isNotDone();
+                assertThat(runner.blockingShards)
+                        .isEqualTo(
+                                firstMode != Mode.LIVE && secondMode == Mode.LIVE
+                                        ? Set.of(new ShardId(1, 1, 0))
+                                        : Set.of());
             } finally {
                 flushAllowed.complete(null);
             }
             assertThat(List.of(firstCount.get(), secondCount.get())).containsOnly(1);
+            assertThat(runner.blockingShards).isEmpty();
+        }
+    }
+
+    @Test
+    void liveRecordGetsThePermitBeforeAnEarlierBackfill() {
+        OversizedBuffers buffers = new OversizedBuffers(SMALL_HEAP_BYTES, _ -> {});
+        BufferSegment buffer = new BufferSegment(Schema.of(LAYOUT), new Vocabularies(), null);
+        ShardId shard = new ShardId(1, 1, 0);
+        List<Boolean> yieldingByGrant = new CopyOnWriteArrayList<>();
+
+        try (ExecutorService executor = Executors.newCachedThreadPool();
+                OversizedBuffers.Meter holder = buffers.openMeter(shard, true, buffer, 0)) {
+            holder.accept(1L << 30);
+            for (boolean yielding : List.of(true, false)) {
+                int waitingCount = buffers.getWaitingThreadCount();
+                executor.execute(() -> {
+                    try (OversizedBuffers.Meter meter = buffers.openMeter(shard, yielding, buffer, 0)) {
+                        meter.accept(1L << 30);
+                        yieldingByGrant.add(yielding);
+                    }
+                });
+                UpdatedShardFixture.waitUntil(() -> buffers.getWaitingThreadCount() > waitingCount);
+            }
+        }
+
+        assertThat(yieldingByGrant).containsExactly(false, true);
+    }
+
+    private static final class RecordingRunner implements TaskRunner {
+        volatile Set<ShardId> blockingShards = Set.of();
+
+        @Override
+        public void runTask(ShardId shard, WorkClass servingClass, TaskScope.Action action) throws IOException {
+            action.run();
+        }
+
+        @Override
+        public void setBlockingShards(Set<ShardId> shards) {
+            blockingShards = shards;
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,19 @@ class CpuSchedulerTest {
     }
 
     @Test
+    void rebuildDoesNotYieldWhileALiveRecordWaitsForIt() {
+        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+        delaySearches();
+        waitUntil(building::isSleeping);
+
+        scheduler.setBlockingShards(Set.of(BUILDING));
+        assertStopsSleeping(building);
+
+        scheduler.setBlockingShards(Set.of());
+        waitUntil(building::isSleeping);
+    }
+
+    @Test
     void delayedSearchesThrottleTheScanOfARebuild() {
         BusyTask scan = startBusyTask(scheduler.getScanExecutor());
         delaySearches();
@@ -123,6 +137,36 @@ class CpuSchedulerTest {
         readsReleased.complete(true);
         waitUntil(() -> !scheduler.getReadQueue().isDelayed());
         assertStopsSleeping(merge);
+    }
+
+    @Test
+    void rebuildPausesWhileSearchesAreCloseToBeingRefused() {
+        AtomicLong quantumCount = new AtomicLong();
+        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+        scheduler.setQuantumListener(
+                () -> quantumCount.addAndGet(Thread.currentThread().equals(building.thread()) ? 1 : 0));
+        // Later rounds are never shed.
+        for (int i = 0; i < 20; i++) {
+            scheduler.getReadQueue().submitRead(true, readsReleased::join);
+        }
+        waitUntil(() -> scheduler.getReadQueue().getCongestionNanos() > 0);
+
+        long startNanos = System.nanoTime();
+        long startCount = quantumCount.get();
+        waitUntil(() -> quantumCount.get() >= startCount + 8);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(500));
+
+        readsReleased.complete(true);
+        waitUntil(() -> !scheduler.getReadQueue().isDelayed());
+        assertStopsSleeping(building);
+    }
+
+    @Test
+    void lastingCongestionPausesARebuildForAThirdOfTheTime() {
+        assertThat(LongStream.rangeClosed(1, 3_600)
+                        .filter(seconds -> CpuScheduler.isPauseDue(
+                                Duration.ofSeconds(seconds).toNanos())))
+                .hasSize(1_200);
     }
 
     private BusyTask startLargeMerge(CpuScheduler runner, ShardId shard) {
