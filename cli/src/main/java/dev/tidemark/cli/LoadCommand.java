@@ -88,7 +88,7 @@ final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--backup",
             paramLabel = "DIR",
-            description = "For merging an export: the backup from which home was restored (default: that of recover).")
+            description = "For merging an export: the last backup before its writes (default: that of recover).")
     @Nullable
     Path backupDirectory;
 

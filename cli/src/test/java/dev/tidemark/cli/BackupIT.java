@@ -301,7 +301,7 @@ class BackupIT {
         cluster.execute(HOME, "PUT", "/stock/_doc/sold", "{}");
         cluster.execute(HOME, "PUT", "/obsolete/_doc/sold", "{}");
         cluster.createIndex("listings", "{\"mappings\": {\"_source\": {\"excludes\": \"cost\"}}}");
-        for (String id : List.of("saved", "edited", "counted", "repriced", "reverted")) {
+        for (String id : List.of("saved", "edited", "counted", "repriced", "reverted", "restored")) {
             cluster.execute(HOME, "PUT", "/listings/_doc/" + id, "{\"price\":1,\"views\":0,\"cost\":1}");
         }
         Path backup = processes.getDirectory().resolve("recovered-backup");
@@ -348,6 +348,9 @@ class BackupIT {
             cluster.execute(HOME, "POST", "/listings/_update/" + id, "{\"doc\": {\"views\": 1}}");
         }
         cluster.execute(HOME, "POST", "/listings/_update/repriced", "{\"doc\": {\"price\": 5}}");
+        for (String fields : List.of("\"price\": 5", "\"price\": 1", "\"views\": 1")) {
+            cluster.execute(HOME, "POST", "/listings/_update/restored", "{\"doc\": {" + fields + "}}");
+        }
         assertThat(runCommand(0, "load", "--url", getUrl(), "--index=listings", file))
                 .contains("0 rejected");
         String row = "{'_id':'%s','_version':%d,'_external_version':'0:earlier_delete','_source':%s}";
@@ -357,18 +360,19 @@ class BackupIT {
                 row.formatted("edited", 3, "{'price':1,'views':0,'cost':1}"),
                 row.formatted("counted", 2, "{'price':1,'views':1,'cost':1}"),
                 row.formatted("repriced", 2, "{'price':4,'views':0,'cost':2}"),
-                row.formatted("reverted", 2, "{'price':6,'views':0,'cost':1}"));
+                row.formatted("reverted", 2, "{'price':6,'views':0,'cost':1}"),
+                row.formatted("restored", 2, "{'price':7,'views':0,'cost':1}"));
         Path backup = processes.getDirectory().resolve("recovered-backup");
         Path movedBackup = Files.move(backup, backup.resolveSibling("moved-backup"));
         assertThat(runCommand(1, "load", "--url", getUrl(), "--index=listings", lateFile))
-                .contains("3 rejected", "load again with --backup");
+                .contains("4 rejected", "load again with --backup");
         cluster.execute(HOME, "POST", "/listings/_update/reverted", "{\"doc\": {\"price\": 1}}");
 
         assertThat(runCommand(1, "load", "--url", getUrl(), "--index=listings", "--backup", movedBackup, lateFile))
                 .contains(
                         "line 4 rejected: document [counted] got the same numbers in [views]",
                         "line 5 rejected: document [repriced] got the row's other changes, but has other values of [price]",
-                        "line 6 rejected: document [reverted] has other values of [price] at home, written after an earlier load",
+                        "line 7 rejected: document [restored] has other values of [price] at home",
                         "2 saved",
                         "3 rejected");
         Files.move(movedBackup, backup);
@@ -377,13 +381,18 @@ class BackupIT {
                 "edited", "{'price':1,'views':1,'cost':1}",
                 "counted", "{'price':1,'views':1,'cost':1}",
                 "reverted", "{'price':1,'views':0,'cost':1}",
+                "restored", "{'price':1,'views':1,'cost':1}",
                 "repriced", "{'price':5,'views':0,'cost':2}"));
         assertThat(readSources("listings")).isEqualTo(expected);
 
         cluster.execute(HOME, "POST", "/listings/_update/saved", "{\"doc\": {\"price\": 1}}");
         expected.put("saved", "{'price':1,'views':1,'cost':1}");
         assertThat(runCommand(1, "load", "--url", getUrl(), "--index=listings", lateFile))
-                .contains("[saved] has other values of [price] at home, written after an earlier load");
+                .contains(
+                        "[counted] got the same numbers",
+                        "[repriced] has other values of [price]",
+                        "[restored]",
+                        "3 rejected");
         assertThat(readSources("listings")).isEqualTo(expected);
     }
 

@@ -236,6 +236,15 @@ public final class SegmentLog implements AutoCloseable {
         });
     }
 
+    /** Returns the first position from {@code afterSeqNo} on whose next record is in a segment, or else the end of the synced log. */
+    public long findStoredStartSeqNo(long afterSeqNo) {
+        return storedRanges.stream()
+                .filter(range -> range.lastSeqNo() > Math.max(afterSeqNo, range.afterSeqNo()))
+                .mapToLong(range -> Math.max(afterSeqNo, range.afterSeqNo()))
+                .findFirst()
+                .orElse(Math.max(afterSeqNo, getSyncedSeqNo()));
+    }
+
     /** Maps the next consecutive batches in the segments on the disk executor. Those before a re-seed may belong to another history. */
     public <T> CompletableFuture<T> readStoredBatches(long afterSeqNo, Function<List<Batch>, T> mapper) {
         return CompletableFuture.supplyAsync(

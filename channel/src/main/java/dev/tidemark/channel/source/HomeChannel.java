@@ -80,6 +80,7 @@ public final class HomeChannel implements AutoCloseable {
         repair = new HoleRepair(context, log, subscriber);
         retainedLogCopy = new RetainedLogCopy(context, log, repair);
         PacedBackfillRequest.registerSource(context);
+        context.endpoint().onRequest(WriteScan.class, context.loop(), (_, scan) -> scan.readPage(log));
         timers = List.of(
                 context.loop().schedulePeriodically(LivenessTimeouts.POLL_INTERVAL, this::pollPeers),
                 context.loop().schedulePeriodically(REPAIR_INTERVAL, this::repairHoles));

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param writeSeqNoBound every write after this position is a row of an export; 0 if no such position is known
  * @param definitionSeqNo the last change of the mappings or the analysis without a rebuild, or 0
  * @param heldRange that of the last write hold that has ended
- * @param lateLoadSeqNo the start of the first load of rows that the last recovery lacked, or 0. A later write may follow one of those rows.
  */
 public record ChangePositions(
         Map<String, Long> seqNosByAlias,
@@ -29,14 +28,11 @@ public record ChangePositions(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         long definitionSeqNo,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable HeldRange heldRange,
-
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        long lateLoadSeqNo) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable HeldRange heldRange) {
     /** From a backup through the end of the write hold that followed its restore. Every write in between is a row of an export. */
     public record HeldRange(long backupSeqNo, long endSeqNo) {}
 
-    public static final ChangePositions NONE = new ChangePositions(Map.of(), 0, Map.of(), 0, 0, null, 0);
+    public static final ChangePositions NONE = new ChangePositions(Map.of(), 0, Map.of(), 0, 0, null);
 
     private static final int MAX_ALIAS_COUNT = 128;
 
@@ -55,8 +51,7 @@ public record ChangePositions(
             evictedSeqNo = Collections.min(seqNos.values());
             seqNos.values().remove(evictedSeqNo);
         }
-        return new ChangePositions(
-                seqNos, evictedSeqNo, seqNosBySetting, writeSeqNoBound, definitionSeqNo, heldRange, lateLoadSeqNo);
+        return new ChangePositions(seqNos, evictedSeqNo, seqNosBySetting, writeSeqNoBound, definitionSeqNo, heldRange);
     }
 
     public ChangePositions recordSettings(Collection<String> settings, long seqNo) {
@@ -66,34 +61,22 @@ public record ChangePositions(
                 putSeqNos(seqNosBySetting, settings, seqNo),
                 writeSeqNoBound,
                 definitionSeqNo,
-                heldRange,
-                lateLoadSeqNo);
+                heldRange);
     }
 
     public ChangePositions withWriteSeqNoBound(long seqNo) {
         return new ChangePositions(
-                seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, seqNo, definitionSeqNo, heldRange, lateLoadSeqNo);
+                seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, seqNo, definitionSeqNo, heldRange);
     }
 
     public ChangePositions recordDefinition(long seqNo) {
         return new ChangePositions(
-                seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, writeSeqNoBound, seqNo, heldRange, lateLoadSeqNo);
+                seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, writeSeqNoBound, seqNo, heldRange);
     }
 
     public ChangePositions withHeldRange(HeldRange range) {
         return new ChangePositions(
-                seqNosByAlias,
-                evictedAliasSeqNo,
-                seqNosBySetting,
-                writeSeqNoBound,
-                definitionSeqNo,
-                range,
-                lateLoadSeqNo);
-    }
-
-    public ChangePositions withLateLoadSeqNo(long seqNo) {
-        return new ChangePositions(
-                seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, writeSeqNoBound, definitionSeqNo, heldRange, seqNo);
+                seqNosByAlias, evictedAliasSeqNo, seqNosBySetting, writeSeqNoBound, definitionSeqNo, range);
     }
 
     private static Map<String, Long> putSeqNos(Map<String, Long> original, Collection<String> names, long seqNo) {

@@ -1,5 +1,9 @@
 package dev.tidemark.core.record;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+
 /** The state of one document after a saved write. */
 public sealed interface DocumentRecord extends LogRecord {
     long indexId();
@@ -31,6 +35,7 @@ public sealed interface DocumentRecord extends LogRecord {
      * @param contentSeqNo the position of the last write that was no attribute update. It equals {@code seqNo} in the log. A JSON
      *     or CBOR record of release 0.3.0 lacks it, so the constructor replaces 0.
      * @param source UTF-8 JSON, with every attribute update up to {@code seqNo} applied
+     * @param fromLoad whether the load of an export has written it, and not a client. Only the log has it, from cluster version 0.5.
      */
     record Put(
             long seqNo,
@@ -39,11 +44,25 @@ public sealed interface DocumentRecord extends LogRecord {
             long version,
             ExternalVersion externalVersion,
             long contentSeqNo,
-            byte[] source)
+            byte[] source,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            boolean fromLoad)
             implements DocumentRecord {
         public Put {
             externalVersion = externalVersion == null ? ExternalVersion.ofLastWrite(version) : externalVersion;
             contentSeqNo = contentSeqNo == 0 ? seqNo : contentSeqNo;
+        }
+
+        public Put(
+                long seqNo,
+                long indexId,
+                String id,
+                long version,
+                ExternalVersion externalVersion,
+                long contentSeqNo,
+                byte[] source) {
+            this(seqNo, indexId, id, version, externalVersion, contentSeqNo, source, false);
         }
 
         public Put(long seqNo, long indexId, String id, long version, ExternalVersion externalVersion, byte[] source) {

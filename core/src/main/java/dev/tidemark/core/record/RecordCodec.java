@@ -14,7 +14,7 @@ import org.apache.lucene.util.BytesRef;
 /**
  * Encodes a list of records, in any order, as one format byte followed by the plain or compressed records. A record's
  * header byte has its kind in bits 0 to 2, and the code of {@link ExternalVersionCodec}. Bit 6 marks a
- * {@code contentSeqNo} below the record's position. Bit 7 is free.
+ * {@code contentSeqNo} below the record's position. Bit 7 marks a put that is {@code fromLoad}.
  */
 public final class RecordCodec {
     private static final byte PLAIN_V1 = 1;
@@ -26,6 +26,7 @@ public final class RecordCodec {
     private static final byte CATALOG = 4;
     private static final byte UPDATE = 5;
     private static final int CONTENT_DISTANCE_FLAG = 1 << 6;
+    private static final byte FROM_LOAD_FLAG = (byte) (1 << 7);
 
     private RecordCodec() {}
 
@@ -86,7 +87,7 @@ public final class RecordCodec {
     private static void writeRecord(DataOutput output, LogRecord record) throws IOException {
         switch (record) {
             case DocumentRecord.Put put -> {
-                writeDocumentHeader(output, PUT, put, put.contentSeqNo());
+                writeDocumentHeader(output, put.fromLoad() ? PUT | FROM_LOAD_FLAG : PUT, put, put.contentSeqNo());
                 writeBytes(output, put.source());
             }
             case DocumentRecord.Update update -> {
@@ -124,16 +125,23 @@ public final class RecordCodec {
         byte header = input.readByte();
         int kind = ExternalVersionCodec.removeCode(header) & ~CONTENT_DISTANCE_FLAG;
         return switch (kind) {
-            case PUT, UPDATE, DELETE -> {
+            case PUT, PUT | FROM_LOAD_FLAG, UPDATE, DELETE -> {
                 long indexId = input.readVLong();
                 String id = input.readString();
                 long version = input.readVLong();
                 ExternalVersion externalVersion = ExternalVersionCodec.readExternalVersion(input, header, version);
                 long contentSeqNo = (header & CONTENT_DISTANCE_FLAG) == 0 ? seqNo : seqNo - input.readVLong();
                 yield switch (kind) {
-                    case PUT ->
+                    case PUT, PUT | FROM_LOAD_FLAG ->
                         new DocumentRecord.Put(
-                                seqNo, indexId, id, version, externalVersion, contentSeqNo, readBytes(input));
+                                seqNo,
+                                indexId,
+                                id,
+                                version,
+                                externalVersion,
+                                contentSeqNo,
+                                readBytes(input),
+                                kind != PUT);
                     case UPDATE ->
                         new DocumentRecord.Update(
                                 seqNo,

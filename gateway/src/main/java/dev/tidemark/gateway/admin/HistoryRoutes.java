@@ -4,6 +4,7 @@ import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.channel.relay.CatalogLookup;
 import dev.tidemark.channel.relay.DeleteScan;
+import dev.tidemark.channel.source.WriteScan;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
@@ -30,7 +31,6 @@ import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.history.StoredDocuments;
 import dev.tidemark.protocol.home.CompareCatalogRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
-import dev.tidemark.protocol.home.RecordLateLoadRequest;
 import dev.tidemark.protocol.home.RecoverCatalogRequest;
 import dev.tidemark.protocol.home.RefreshRequest;
 import dev.tidemark.transport.Address;
@@ -64,7 +64,7 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                         this::scanChanges),
                 Route.of("POST /_history/documents", Access.ADMIN, Set.of("index_id"), this::readDocuments)
                         .withBody(),
-                Route.of("POST /_history/_late_load", Access.ADMIN, Set.of("index_id", "after"), this::recordLateLoad),
+                Route.of("GET /_history/writes", Access.ADMIN, Set.of("index_id", "after"), this::scanWrites),
                 Route.of("GET /_history/{node}/indexes", Access.ADMIN, Set.of("at"), this::describePastIndexes),
                 Route.of(
                         "GET /_history/{node}/deletes",
@@ -96,13 +96,13 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
                 .thenApply(result -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(result)));
     }
 
-    private CompletableFuture<RestResponse> recordLateLoad(RestRequest request) {
-        var change = new RecordLateLoadRequest(
+    private CompletableFuture<RestResponse> scanWrites(RestRequest request) {
+        WriteScan scan = new WriteScan(
                 request.getParameter("index_id", Long::parseLong, 0L),
                 request.getParameter("after", Long::parseLong, 0L));
-        return home.callOnce(request, change)
-                .thenApply(_ ->
-                        RestResponse.ofJson(200, Json.MAPPER.createObjectNode().put("acknowledged", true)));
+        return home.home()
+                .callLeader(Lane.BULK, scan, true, SCAN_TIMEOUT, request::authorizeRequest)
+                .thenApply(page -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(page)));
     }
 
     /** Compiles each layout, because every node would fail on one that home had stored. */

@@ -1,13 +1,10 @@
 package dev.tidemark.home.catalog;
 
-import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions.HeldRange;
 import dev.tidemark.core.catalog.CompletedRecovery;
-import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.protocol.home.ExportCoverage;
-import dev.tidemark.protocol.home.RecordLateLoadRequest;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,17 +34,6 @@ public record WriteHoldEditor(CatalogEditor editor) {
                                 ? exportSeqNo
                                 : Math.min(exportSeqNo, current.loadedSeqNo()),
                         null);
-    }
-
-    public Catalog recordLateLoad(RecordLateLoadRequest request) {
-        IndexMetadata index = editor.catalog()
-                .findIndex(request.indexId())
-                .orElseThrow(() -> ApiException.indexNotFound("id " + request.indexId()));
-        return index.changes().lateLoadSeqNo() > request.sharedSeqNo()
-                ? editor.catalog()
-                : editor.catalog()
-                        .replaceIndex(
-                                index.withChanges(index.changes().withLateLoadSeqNo(editor.seqNo())), editor.seqNo());
     }
 
     public Catalog setReseedDeferred(boolean deferred) {

@@ -45,7 +45,6 @@ import dev.tidemark.protocol.home.GetNodesRequest;
 import dev.tidemark.protocol.home.MoveHomeRequest;
 import dev.tidemark.protocol.home.PurgeIndexRequest;
 import dev.tidemark.protocol.home.RebuildStatus;
-import dev.tidemark.protocol.home.RecordLateLoadRequest;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
 import dev.tidemark.protocol.home.RecoverCatalogRequest;
 import dev.tidemark.protocol.home.ReleaseGenerationRequest;
@@ -234,7 +233,6 @@ final class Leader {
             case CompleteWriteHoldRequest(var coverage) ->
                 changeWriteHold(editor -> LoadedPositions.includePositions(
                         proposer.getCatalog(), evidence.completeHold(editor, coverage), coverage));
-            case RecordLateLoadRequest request -> changeWriteHold(editor -> editor.recordLateLoad(request));
             case RecoverCatalogRequest(var transition) ->
                 completedFuture(editor -> new CatalogRecovery(editor, transition).mergeCatalogs());
             case ReleaseWriteHoldRequest _ -> changeWriteHold(WriteHoldEditor::releaseHold);

@@ -194,7 +194,7 @@ public final class Sequencer {
     /** Runs only on arrival: a hold does not apply to the requests that are in flight when it begins. */
     private void checkWriteHold(WriteRequest request) {
         if (proposer.getCatalog().writeHold() != null
-                && !request.operations().stream().allMatch(WriteOperation::restoresLostWrite)) {
+                && !request.operations().stream().allMatch(WriteOperation::isFromLoad)) {
             throw WriteHold.createRefusal();
         }
     }

@@ -160,9 +160,10 @@ public final class ParsedWrite {
         Outcome outcome = current.kind() == Kind.LIVE ? Outcome.UPDATED : Outcome.CREATED;
         // Putting the same source is how a client makes every replica index a document again.
         // The feed shows an attribute update as such, which would tell that the hidden values are the stored ones.
-        AttributeState attributes = index.hidesFields() || Arrays.equals(current.source(), operation.body())
-                ? null
-                : findAttributeUpdate(current, operation.body());
+        AttributeState attributes =
+                index.hidesFields() || isMarkedAsLoad() || Arrays.equals(current.source(), operation.body())
+                        ? null
+                        : findAttributeUpdate(current, operation.body());
         boolean isPut = attributes == null || AttributeRules.hasLongerKey(operation.body(), attributes.patch());
         return createChange(outcome, versions, operation.body(), isPut ? null : attributes, bodyCost);
     }
@@ -311,7 +312,13 @@ public final class ParsedWrite {
                 externalVersion,
                 source,
                 attributes,
-                attributes == null ? putCost : IndexingCost.ZERO);
+                attributes == null ? putCost : IndexingCost.ZERO,
+                isMarkedAsLoad());
+    }
+
+    /** A repeated load finds its own writes in the log by this mark, which only a put can have. */
+    private boolean isMarkedAsLoad() {
+        return condition.isFromLoad() && schema.supports(ClusterVersion.V0_5);
     }
 
     /** A write with {@code if_max_seq_no} must not conflict with an earlier transmission of itself. */

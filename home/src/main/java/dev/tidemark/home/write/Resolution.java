@@ -21,6 +21,7 @@ public sealed interface Resolution {
      *
      * @param source the whole source after the write, or null for a tombstone and for an attribute update that has not read it
      * @param attributes null unless the record is an attribute update
+     * @param fromLoad see {@link DocumentRecord.Put#fromLoad}
      */
     record Changed(
             DocumentKey key,
@@ -29,7 +30,8 @@ public sealed interface Resolution {
             ExternalVersion externalVersion,
             byte @Nullable [] source,
             @Nullable AttributeState attributes,
-            IndexingCost cost)
+            IndexingCost cost,
+            boolean fromLoad)
             implements Resolution {
         public DocumentRecord createRecord(long seqNo) {
             if (attributes != null) {
@@ -44,7 +46,8 @@ public sealed interface Resolution {
             }
             return source == null
                     ? new DocumentRecord.Delete(seqNo, key.indexId(), key.id(), version, externalVersion)
-                    : new DocumentRecord.Put(seqNo, key.indexId(), key.id(), version, externalVersion, source);
+                    : new DocumentRecord.Put(
+                            seqNo, key.indexId(), key.id(), version, externalVersion, seqNo, source, fromLoad);
         }
 
         public DocumentState createState(long seqNo) {

@@ -38,7 +38,7 @@ final class WriteParameters {
         ExternalVersion exported = condition.exportedExternalVersion();
         if (exported != null) {
             checkParameter(
-                    condition.versionType() == VersionType.EXTERNAL_GTE
+                    (condition.versionType() == VersionType.EXTERNAL_GTE || (external && condition.isFromLoad()))
                             && version != null
                             && exported.value() >= 0
                             && exported.value() <= version,

@@ -260,7 +260,8 @@ class DocumentStoreTest {
                 ExternalVersion.ofLastWrite(version),
                 source,
                 patch == null ? null : new AttributeState(base.seqNo(), patch),
-                IndexingCost.ZERO);
+                IndexingCost.ZERO,
+                false);
         DocumentRecord record = change.createRecord(++seqNo);
         states.put(id, change.createState(seqNo));
         expected.merge(id, record, DocumentRecord::mergeRecord);

@@ -14,7 +14,6 @@ public sealed interface CatalogChange
                 DrainNodeRequest,
                 MoveHomeRequest,
                 PurgeIndexRequest,
-                RecordLateLoadRequest,
                 RecordLoadedExportRequest,
                 RecoverCatalogRequest,
                 ReleaseWriteHoldRequest,

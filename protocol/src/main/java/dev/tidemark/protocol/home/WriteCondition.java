@@ -79,9 +79,14 @@ public record WriteCondition(
                 true);
     }
 
-    /** Returns whether the write restores one that home has lost, as a row of an export does. */
-    public boolean restoresLostWrite() {
+    /** Returns whether the write is a row of an export, or its merge with home's document. Only such a write passes the write hold. */
+    public boolean isFromLoad() {
         return allowRecreate && ifMaxSeqNo != null;
+    }
+
+    /** Returns whether the write only restores one that home has lost. A merge also holds writes of home's clients, and is {@code EXTERNAL}. */
+    public boolean restoresLostWrite() {
+        return isFromLoad() && versionType != VersionType.EXTERNAL;
     }
 
     /** Who assigns the version. */

@@ -19,6 +19,11 @@ public record WriteOperation(
         String id,
         byte[] body,
         @Nullable WriteCondition condition) {
+    /** See {@link WriteCondition#isFromLoad}. */
+    public boolean isFromLoad() {
+        return condition != null && condition.isFromLoad();
+    }
+
     /** See {@link WriteCondition#restoresLostWrite}. */
     public boolean restoresLostWrite() {
         return condition != null && condition.restoresLostWrite();

@@ -17,17 +17,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the rows of an export into the documents that home has written since its recovery, by the rules of {@link RowMerge}. Each write
+ * Merges the rows of an export into the documents that home has written since its recovery, by their {@link DocumentHistory}. Each write
  * is conditional on the state that it was merged with, so clients can keep writing. Thread-safe.
  */
 public final class ConflictMerger {
-    /** Each batch reads the whole {@link MergeBase}. */
+    /** Each batch reads the whole {@link MergeBase}, and home's log from there on. */
     private static final long MAX_BATCH_BYTES = 64 << 20;
 
     private static final int ROW_OVERHEAD_BYTES = 256;
@@ -41,7 +46,6 @@ public final class ConflictMerger {
     private final String indexName;
     private final long indexId;
     private final MergeBase base;
-    private final long earlierLoadSeqNo;
     private final boolean deletesAreFinal;
     private final Consumer<Row.Rejected> rejectionConsumer;
     private final Map<String, Item> rowsById = new HashMap<>();
@@ -49,21 +53,19 @@ public final class ConflictMerger {
     private final LongAdder outdatedCount = new LongAdder();
     private final LongAdder rejectedCount = new LongAdder();
     private long batchBytes;
+    private volatile boolean lacksBase;
 
-    /** {@code earlierLoadSeqNo} is the start of the first such load, or {@link Long#MAX_VALUE} if this is the first. */
     ConflictMerger(
             RestTarget gateway,
             String indexName,
             long indexId,
             MergeBase base,
-            long earlierLoadSeqNo,
             boolean deletesAreFinal,
             Consumer<Row.Rejected> rejectionConsumer) {
         this.gateway = gateway;
         this.indexName = indexName;
         this.indexId = indexId;
         this.base = base;
-        this.earlierLoadSeqNo = earlierLoadSeqNo;
         this.deletesAreFinal = deletesAreFinal;
         this.rejectionConsumer = rejectionConsumer;
     }
@@ -83,10 +85,26 @@ public final class ConflictMerger {
             return;
         }
         Map<String, DocumentRecord> basesById = base.readDocuments(rowsById.keySet());
-        List<List<Item>> pages = rowsById.values().stream()
-                .gather(Gatherers.windowFixed(StoredDocuments.MAX_ID_COUNT))
-                .toList();
-        ParallelTasks.runAll(pages.size(), THREAD_COUNT, index -> mergePage(pages.get(index), basesById));
+        Map<String, DocumentHistory> historiesById = new HashMap<>();
+        List<Item> remaining = new ArrayList<>();
+        for (Item row : rowsById.values()) {
+            DocumentRecord state = basesById.get(row.id());
+            if (RowMerge.isContainedInBase(state, row.toRecord()) && base.getSeqNo() == base.getForkSeqNo()) {
+                outdatedCount.increment();
+            } else {
+                remaining.add(row);
+                historiesById.put(
+                        row.id(),
+                        new DocumentHistory(
+                                row.toRecord(), state, base.getSeqNo(), base.getForkSeqNo(), deletesAreFinal));
+            }
+        }
+        HomeLogReader log = new HomeLogReader(gateway, indexId, base.getSeqNo());
+        for (int attempt = 0; attempt < MAX_ATTEMPTS && !remaining.isEmpty(); attempt++) {
+            remaining = mergeRows(remaining, log, historiesById);
+        }
+        remaining.forEach(
+                row -> rejectRow(row, "was changed by another writer before each of " + MAX_ATTEMPTS + " merges"));
         rowsById.clear();
         batchBytes = 0;
     }
@@ -96,33 +114,49 @@ public final class ConflictMerger {
         return new Totals(mergedCount.sum(), mergedCount.sum(), outdatedCount.sum(), rejectedCount.sum());
     }
 
-    private void mergePage(List<Item> page, Map<String, DocumentRecord> basesById) throws IOException {
-        List<Item> remaining = page;
-        for (int attempt = 0; attempt < MAX_ATTEMPTS && !remaining.isEmpty(); attempt++) {
-            remaining = sendWrites(planWrites(remaining, basesById));
-        }
-        remaining.forEach(
-                row -> rejectRow(row, "was changed by another writer before each of " + MAX_ATTEMPTS + " merges"));
+    /** Returns whether a row was rejected because neither the files nor home's log have its base. */
+    boolean lacksBase() {
+        return lacksBase;
     }
 
-    private List<PendingWrite> planWrites(List<Item> rows, Map<String, DocumentRecord> basesById) throws IOException {
-        Map<String, DocumentRecord> currentById = fetchDocuments(rows);
+    /** Returns the rows whose documents have changed since they were read. */
+    private List<Item> mergeRows(List<Item> rows, HomeLogReader log, Map<String, DocumentHistory> historiesById)
+            throws IOException {
+        Map<String, DocumentRecord> storedById = new ConcurrentHashMap<>();
+        processPages(rows, page -> storedById.putAll(fetchDocuments(page)));
+        if (storedById.size() < rows.size()) {
+            throw new IOException("index [" + indexName + "] was replaced during this load; load again");
+        }
+        log.readWrites(
+                storedById.values().stream().mapToLong(DocumentRecord::seqNo).reduce(0, Math::max), historiesById);
+        Queue<Item> changedRows = new ConcurrentLinkedQueue<>();
+        processPages(rows, page -> changedRows.addAll(sendWrites(planWrites(page, storedById, historiesById))));
+        return List.copyOf(changedRows);
+    }
+
+    private static void processPages(List<Item> rows, IOConsumer<List<Item>> consumer) throws IOException {
+        List<List<Item>> pages = rows.stream()
+                .gather(Gatherers.windowFixed(StoredDocuments.MAX_ID_COUNT))
+                .toList();
+        ParallelTasks.runAll(pages.size(), THREAD_COUNT, index -> consumer.accept(pages.get(index)));
+    }
+
+    private List<PendingWrite> planWrites(
+            List<Item> rows, Map<String, DocumentRecord> storedById, Map<String, DocumentHistory> historiesById) {
         List<PendingWrite> writes = new ArrayList<>();
         for (Item row : rows) {
-            DocumentRecord current = currentById.get(row.id());
-            if (current == null) {
-                throw new IOException("index [" + indexName + "] was replaced during this load; load again");
-            }
-            RowMerge merge = RowMerge.mergeRow(
-                    basesById.get(row.id()),
-                    row.toRecord(),
-                    current,
-                    current.seqNo() > earlierLoadSeqNo,
-                    deletesAreFinal);
+            DocumentHistory history = Objects.requireNonNull(historiesById.get(row.id()));
+            DocumentRecord stored = Objects.requireNonNull(storedById.get(row.id()));
+            RowMerge merge = history.mergeRow(stored);
             if (merge.write() != null) {
                 writes.add(new PendingWrite(row, merge.write(), merge.conflict()));
             } else if (merge.conflict() != null) {
+                if (history.lacksBase()) {
+                    lacksBase = true;
+                }
                 rejectRow(row, merge.conflict());
+            } else if (RowMerge.isSameState(row.toRecord(), stored)) {
+                mergedCount.increment();
             } else {
                 outdatedCount.increment();
             }
@@ -146,7 +180,6 @@ public final class ConflictMerger {
         return recordsById;
     }
 
-    /** Returns the rows whose documents have changed since they were read. */
     private List<Item> sendWrites(List<PendingWrite> writes) throws IOException {
         List<Item> changedRows = new ArrayList<>();
         new BulkWriter(gateway, IndexExport.RETRY_TIMEOUT).writeItems(writes, this::encodeBulk, (write, result, _) -> {
@@ -163,7 +196,7 @@ public final class ConflictMerger {
         return changedRows;
     }
 
-    /** The items lack {@code allow_recreate}, because home would take them for rows that hold no write of its own clients. */
+    /** The version type tells home that an item also holds writes of its own clients, unlike a row. */
     private RestRequest encodeBulk(List<PendingWrite> writes) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
         for (PendingWrite write : writes) {
@@ -175,7 +208,8 @@ public final class ConflictMerger {
                             .put("_id", put.id())
                             .put("if_max_seq_no", put.seqNo())
                             .put("version", put.version())
-                            .put("version_type", "external_gte")
+                            .put("version_type", "external")
+                            .put("allow_recreate", true)
                             .put(
                                     ExternalVersion.FIELD_NAME,
                                     put.externalVersion().formatText()))));

@@ -41,15 +41,27 @@ record EarlierRecovery(@Nullable CompletedRecovery recovery, long sharedSeqNo) {
             IOFunction<Path, BackupContents> backupOpener,
             ExportHeader later)
             throws IOException {
-        Optional<CompletedRecovery.Directories> recorded =
-                Optional.ofNullable(recovery).map(CompletedRecovery::directories);
+        if (recovery == null) {
+            return new MergeBase(
+                    backupDirectory == null && exportDirectory == null
+                            ? null
+                            : backupOpener.apply(selectDirectory(backupDirectory, Optional.empty(), "--backup")),
+                    exportDirectory,
+                    later,
+                    this);
+        }
+        Optional<CompletedRecovery.Directories> recorded = Optional.ofNullable(recovery.directories());
         return new MergeBase(
                 backupOpener.apply(selectDirectory(
                         backupDirectory, recorded.map(CompletedRecovery.Directories::backup), "--backup")),
                 selectDirectory(exportDirectory, recorded.map(CompletedRecovery.Directories::exports), "--exports"),
                 later,
-                sharedSeqNo,
-                getExportSeqNo());
+                this);
+    }
+
+    /** Returns the last position at which home had only states of the lost history. */
+    long getForkSeqNo() {
+        return recovery == null ? sharedSeqNo : recovery.endSeqNo();
     }
 
     long getExportSeqNo() {

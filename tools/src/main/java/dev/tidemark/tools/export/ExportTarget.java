@@ -62,6 +62,7 @@ public final class ExportTarget {
 
     private List<String> unexportedDifferences = List.of();
     private @Nullable String mergeFailure;
+    private @Nullable ConflictMerger merger;
     private long homeSeqNo;
     private boolean createdIndex;
 
@@ -256,50 +257,31 @@ public final class ExportTarget {
         ServedIndex index = findHomeIndex().orElse(null);
         if (index == null
                 || homeCatalog == null
-                || homeCatalog.writeHold() != null
+                || (homeCatalog.writeHold() != null && homeCatalog.writeHold().backupSeqNo() > 0)
                 || !(homeCatalog.supports(ClusterVersion.V0_5) || homeCatalog.lastRecovery() != null)) {
             return null;
         }
-        MergeBase base = null;
+        MergeBase base;
         try {
-            if (hasOptions || getEarlierRecovery().recovery() != null) {
-                base = getEarlierRecovery().openMergeBase(backupDirectory, exportDirectory, backupOpener, header);
-            }
+            base = getEarlierRecovery().openMergeBase(backupDirectory, exportDirectory, backupOpener, header);
         } catch (IOException e) {
             if (hasOptions) {
                 throw e;
             }
             mergeFailure = e.getMessage();
+            return null;
         }
-        long earlierLoadSeqNo = recordLateLoad(index);
-        return base == null
-                ? null
-                : new ConflictMerger(
-                        gateway,
-                        index.name(),
-                        index.id(),
-                        base,
-                        earlierLoadSeqNo,
-                        isRecreationExcluded(),
-                        rejectionConsumer);
-    }
-
-    /** Returns where an earlier load of later rows began, or {@link Long#MAX_VALUE}. That load may have lacked the files for a merge. */
-    private long recordLateLoad(ServedIndex index) throws IOException {
-        long seqNo = homeChangesByIndexId
-                .getOrDefault(index.id(), ChangePositions.NONE)
-                .lateLoadSeqNo();
-        if (seqNo > sharedSeqNo) {
-            return seqNo;
-        }
-        if (header.watermark() > getEarlierRecovery().getExportSeqNo()) {
-            sendIdempotent("POST", "/_history/_late_load?index_id=" + index.id() + "&after=" + sharedSeqNo, "");
-        }
-        return Long.MAX_VALUE;
+        merger = new ConflictMerger(gateway, index.name(), index.id(), base, isRecreationExcluded(), rejectionConsumer);
+        return merger;
     }
 
     /** Returns how to merge the rows if {@link #createMerger} lacked its files. Only a merge tells two equal increments from one. */
     public Optional<String> findMergeAdvice(boolean hasRejectedRows) {
+        if (merger != null && merger.lacksBase()) {
+            return Optional.of(
+                    "to merge the rows whose earlier state is unknown, load again with --backup and the last backup"
+                            + " through seq_no " + sharedSeqNo + "; home's log must reach back to it");
+        }
         return Optional.ofNullable(mergeFailure)
                 .filter(_ -> hasRejectedRows || header.fromLogNode())
                 .map(reason -> "no row was merged with a later write, because " + reason

@@ -14,11 +14,14 @@ import tools.jackson.databind.node.ObjectNode;
 /** The three-way merge of two sources that descend from one. Objects merge by member, and an array is one value. */
 final class FieldMerge {
     private final ObjectNode source;
+    private final Set<String> homePaths;
     private final List<String> mergedPaths = new ArrayList<>();
     private final List<String> conflictingPaths = new ArrayList<>();
     private final List<String> equalNumberPaths = new ArrayList<>();
 
-    FieldMerge(byte[] baseSource, byte[] rowSource, byte[] homeSource) {
+    /** {@code homePaths} has every field that a write has changed on the way to {@code homeSource}, also one that has its old value again. */
+    FieldMerge(byte[] baseSource, byte[] rowSource, byte[] homeSource, Set<String> homePaths) {
+        this.homePaths = homePaths;
         source = parseSource(homeSource);
         mergeMembers("", parseSource(baseSource), parseSource(rowSource), source);
     }
@@ -60,17 +63,40 @@ final class FieldMerge {
             } else if (homeChanges.stream()
                     .anyMatch(other -> overlapsPath(name, other) && !Objects.equals(row.get(other), home.get(other)))) {
                 conflictingPaths.add(prefix + name);
-            } else if (!homeChanges.contains(name)) {
+            } else if (rowValue.isObject() && homeValue instanceof ObjectNode homeObject) {
+                mergeMembers(prefix + name + ".", baseValue, rowValue, homeObject);
+            } else if (!homeChanges.contains(name) && !isChangedAtHome(prefix + name)) {
                 mergedPaths.add(prefix + name);
                 if (rowValue.isMissingNode()) {
                     home.remove(name);
                 } else {
                     home.set(name, rowValue);
                 }
-            } else if (rowValue.isObject() && homeValue instanceof ObjectNode homeObject) {
-                mergeMembers(prefix + name + ".", baseValue, rowValue, homeObject);
             } else {
                 conflictingPaths.add(prefix + name);
+            }
+        }
+    }
+
+    private boolean isChangedAtHome(String path) {
+        return homePaths.stream().anyMatch(other -> other.equals(path) || overlapsPath(path, other));
+    }
+
+    /** Returns the dotted paths at which two sources differ. */
+    static Set<String> collectChangedPaths(byte[] oldSource, byte[] newSource) {
+        Set<String> paths = new LinkedHashSet<>();
+        addChangedPaths("", parseSource(oldSource), parseSource(newSource), paths);
+        return paths;
+    }
+
+    private static void addChangedPaths(String prefix, JsonNode oldObject, JsonNode newObject, Set<String> paths) {
+        for (String name : collectChangedNames(oldObject, newObject)) {
+            JsonNode oldValue = oldObject.path(name);
+            JsonNode newValue = newObject.path(name);
+            if (newValue.isObject() && (oldValue.isObject() || oldValue.isMissingNode())) {
+                addChangedPaths(prefix + name + ".", oldValue, newValue, paths);
+            } else {
+                paths.add(prefix + name);
             }
         }
     }

@@ -24,49 +24,87 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The documents of one index as both homes last had them: those of the backup, overlaid with the export that the new home has loaded. */
+/**
+ * The documents of one index from which home's log leads to the state that both homes last had: those of a backup, overlaid with the export
+ * that the new home has loaded. Without a backup, it is the empty index.
+ */
 final class MergeBase {
     private static final byte[] HEADER_PREFIX =
             ("{\"" + ExportChecksum.HEADER_PROPERTY_NAME + "\"").getBytes(StandardCharsets.UTF_8);
 
-    private final BackupContents backup;
-    private final ExportHeader later;
-    private @Nullable Path exportFile;
-    private long seqNo;
+    private final @Nullable BackupContents backup;
+    private final long indexId;
+    private final @Nullable Path exportFile;
+    private final long seqNo;
+    private final long forkSeqNo;
 
     /**
      * Fails unless the files precede {@code later} in its history.
      *
-     * @param sharedSeqNo the last position of that history in home's own
-     * @param exportSeqNo the position through which home has loaded exports, or 0 if it does not know
+     * @param exportDirectory null if home has loaded no export
      */
-    MergeBase(BackupContents backup, Path exportDirectory, ExportHeader later, long sharedSeqNo, long exportSeqNo)
+    MergeBase(
+            @Nullable BackupContents backup,
+            @Nullable Path exportDirectory,
+            ExportHeader later,
+            EarlierRecovery earlier)
             throws IOException {
         this.backup = backup;
-        this.later = later;
-        History history = new History(later.epochs());
-        if (backup.getSeqNo() != sharedSeqNo
-                || history.findCommonSeqNo(sharedSeqNo, backup.readCatalog().history()) < sharedSeqNo) {
-            throw new IOException("the backup at seq_no " + backup.getSeqNo()
-                    + " is not the one from which home was restored, at seq_no " + sharedSeqNo);
+        indexId = later.index().id();
+        forkSeqNo = earlier.getForkSeqNo();
+        long sharedSeqNo = earlier.sharedSeqNo();
+        long backupSeqNo = backup == null ? 0 : backup.getSeqNo();
+        if (backup != null
+                && ((exportDirectory == null ? backupSeqNo > sharedSeqNo : backupSeqNo != sharedSeqNo)
+                        || new History(later.epochs())
+                                        .findCommonSeqNo(
+                                                backupSeqNo,
+                                                backup.readCatalog().history())
+                                < backupSeqNo)) {
+            throw new IOException("the backup at seq_no " + backupSeqNo + " is not "
+                    + (exportDirectory == null
+                            ? "from before home lost the writes after"
+                            : "the one from which home was restored, at")
+                    + " seq_no " + sharedSeqNo);
         }
-        seqNo = sharedSeqNo;
+        exportFile = exportDirectory == null
+                ? null
+                : findExportFile(exportDirectory, later, sharedSeqNo, earlier.getExportSeqNo());
+        seqNo = exportDirectory == null ? Math.min(Math.max(backupSeqNo, indexId), forkSeqNo) : forkSeqNo;
+    }
+
+    /** Returns the position of home's history at which the documents had the states of {@link #readDocuments}. */
+    long getSeqNo() {
+        return seqNo;
+    }
+
+    /** Returns the position of home's history after which it has writes of its own. */
+    long getForkSeqNo() {
+        return forkSeqNo;
+    }
+
+    /** {@code exportSeqNo} is the position through which home has loaded exports, or 0 if it does not know. */
+    private static @Nullable Path findExportFile(
+            Path exportDirectory, ExportHeader later, long sharedSeqNo, long exportSeqNo) throws IOException {
+        History history = new History(later.epochs());
+        Path exportFile = null;
+        long seqNo = sharedSeqNo;
         try (Stream<Path> files = Files.list(exportDirectory)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-                readHeader(file)
-                        .filter(header -> !header.fromLogNode()
-                                && header.index().id() == later.index().id()
-                                && header.afterSeqNo() <= sharedSeqNo
-                                && header.watermark() > seqNo
-                                && (exportSeqNo > 0
-                                        ? header.watermark() == exportSeqNo
-                                        : header.watermark() < later.watermark())
-                                && !history.conflictsWith(
-                                        later.watermark(), new History(header.epochs()), header.watermark()))
-                        .ifPresent(header -> {
-                            exportFile = file;
-                            seqNo = header.watermark();
-                        });
+                ExportHeader header = readHeader(file).orElse(null);
+                if (header != null
+                        && !header.fromLogNode()
+                        && header.index().id() == later.index().id()
+                        && header.afterSeqNo() <= sharedSeqNo
+                        && header.watermark() > seqNo
+                        && (exportSeqNo > 0
+                                ? header.watermark() == exportSeqNo
+                                : header.watermark() < later.watermark())
+                        && !history.conflictsWith(
+                                later.watermark(), new History(header.epochs()), header.watermark())) {
+                    exportFile = file;
+                    seqNo = header.watermark();
+                }
             }
         }
         if (seqNo < exportSeqNo && later.index().id() <= exportSeqNo) {
@@ -74,6 +112,7 @@ final class MergeBase {
                     + later.index().name() + "] through seq_no " + exportSeqNo
                     + " that home has loaded, or the file does not continue it");
         }
+        return exportFile;
     }
 
     private static Optional<ExportHeader> readHeader(Path file) throws IOException {
@@ -92,8 +131,9 @@ final class MergeBase {
     /** Returns the state of each of {@code ids} that had one. It reads the whole export. */
     Map<String, DocumentRecord> readDocuments(Set<String> ids) throws IOException {
         Map<String, DocumentRecord> recordsById = new HashMap<>();
-        long indexId = later.index().id();
-        backup.readDocuments(indexId, ids).forEach(record -> recordsById.put(record.id(), record));
+        if (backup != null) {
+            backup.readDocuments(indexId, ids).forEach(record -> recordsById.put(record.id(), record));
+        }
         if (exportFile == null) {
             return recordsById;
         }

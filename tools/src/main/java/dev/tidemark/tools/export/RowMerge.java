@@ -7,6 +7,8 @@ import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersion.Origin;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,21 +18,25 @@ import org.jspecify.annotations.Nullable;
  * @param conflict the part of the row that home still lacks then
  */
 record RowMerge(@Nullable Put write, @Nullable String conflict) {
-    private static final RowMerge NONE = new RowMerge(null, null);
+    static final RowMerge NONE = new RowMerge(null, null);
+
+    private static final byte[] EMPTY_SOURCE = {'{', '}'};
 
     /**
      * A pure function.
      *
      * @param base the last state that both homes had, or null if the id had none
-     * @param mayHaveRow whether {@code current} was written after an earlier load had begun, and so may have or undo the row's changes
+     * @param homePaths the fields that home's writes since the base have changed, or null if its log lacks some of those writes
+     * @param wasDeleted whether one of those writes is a delete
      */
     static RowMerge mergeRow(
             @Nullable DocumentRecord base,
             DocumentRecord row,
             DocumentRecord current,
-            boolean mayHaveRow,
+            @Nullable Set<String> homePaths,
+            boolean wasDeleted,
             boolean deletesAreFinal) {
-        if (base != null && (row.version() < base.version() || isSameState(base, row))) {
+        if (isContainedInBase(base, row)) {
             return NONE;
         }
         if (!(current instanceof Put currentPut)) {
@@ -42,10 +48,32 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
         if (!(base instanceof Put basePut)) {
             return hasSameSource(rowPut, currentPut) ? NONE : ofConflict("was created by both homes");
         }
-        return mergePuts(basePut, rowPut, currentPut, mayHaveRow, deletesAreFinal);
+        boolean mayBeRecreated =
+                wasDeleted || (!deletesAreFinal && (homePaths == null || row.version() - base.version() != 1));
+        return mergePuts(basePut, rowPut, currentPut, homePaths, mayBeRecreated);
     }
 
-    private static RowMerge mergePuts(Put base, Put row, Put current, boolean mayHaveRow, boolean deletesAreFinal) {
+    /** Returns whether the recovery has already loaded {@code row}, or a later one. */
+    static boolean isContainedInBase(@Nullable DocumentRecord base, DocumentRecord row) {
+        return base != null && (row.version() < base.version() || isSameState(base, row));
+    }
+
+    /** Without a base nothing can be merged. {@code isClientWrite} is whether it is certain that no load has written {@code current}. */
+    static RowMerge compareRow(DocumentRecord row, DocumentRecord current, boolean isClientWrite) {
+        if (!isSameState(row, current)) {
+            return ofConflict(
+                    "was written again after home had lost this row, and the state before both writes is unknown");
+        }
+        if (isClientWrite && row instanceof Put put && put.externalVersion().origin() != Origin.LAST_WRITE) {
+            List<String> paths =
+                    new FieldMerge(EMPTY_SOURCE, put.source(), put.source(), Set.of()).getEqualNumberPaths();
+            return paths.isEmpty() ? NONE : ofConflict(describeEqualNumbers(paths));
+        }
+        return NONE;
+    }
+
+    private static RowMerge mergePuts(
+            Put base, Put row, Put current, @Nullable Set<String> homePaths, boolean mayBeRecreated) {
         long baseExternal = base.externalVersion().value();
         long rowExternal = row.externalVersion().value();
         long currentExternal = current.externalVersion().value();
@@ -57,47 +85,32 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
                     : ofConflict("has the external version " + rowExternal + " in this row, and " + currentExternal
                             + " at home");
         }
-        // With mayHaveRow, nothing is written, and an earlier merge has raised the version of current.
-        if (!deletesAreFinal
-                && !hasSameSource(row, current)
-                && !(isProvenDescendant(base, row) && (mayHaveRow || isProvenDescendant(base, current)))) {
+        if (mayBeRecreated && !hasSameSource(row, current)) {
             return ofConflict("was written by both homes, and may have been deleted and created again by one of them");
         }
-        FieldMerge fields = new FieldMerge(base.source(), row.source(), current.source());
+        FieldMerge fields = new FieldMerge(
+                base.source(), row.source(), current.source(), Objects.requireNonNullElse(homePaths, Set.of()));
         List<String> conflicts = new ArrayList<>();
         if (!fields.getConflictingPaths().isEmpty()) {
             conflicts.add("has other values of " + fields.getConflictingPaths() + " at home");
         }
         boolean isSameWrite = bothAreVersioned && row.externalVersion().origin() == Origin.LAST_WRITE;
         if (!fields.getEqualNumberPaths().isEmpty() && !isSameWrite) {
-            if (!mayHaveRow) {
-                conflicts.add("got the same numbers in " + fields.getEqualNumberPaths()
-                        + " from both homes, so it lacks an increment if they are counters");
-            } else if (!isSameState(row, current)) {
-                conflicts.add(
-                        "has the row's numbers in " + fields.getEqualNumberPaths()
-                                + " at home; unless an earlier load has written them, it lacks an increment if they are counters");
-            }
+            conflicts.add(describeEqualNumbers(fields.getEqualNumberPaths()));
         }
         boolean hasChanges = !fields.getMergedPaths().isEmpty();
-        if (hasChanges && mayHaveRow) {
+        if (hasChanges && homePaths == null) {
             conflicts.add(
-                    "has other values of " + fields.getMergedPaths() + " at home, written after an earlier load began");
-        }
-        if (hasChanges && !mayHaveRow && current.version() - base.version() > 1 && hasSameSource(base, current)) {
-            return ofConflict("has other values of " + fields.getMergedPaths()
-                    + " at home, where they may have been changed and changed back");
+                    "has other values of " + fields.getMergedPaths() + " at home, whose log lacks some writes to it");
+            return ofConflict(String.join(", and ", conflicts));
         }
         return new RowMerge(
-                !mayHaveRow && (hasChanges || rowExternal > currentExternal) ? createWrite(row, current, fields) : null,
+                hasChanges || rowExternal > currentExternal ? createWrite(row, current, fields) : null,
                 conflicts.isEmpty() ? null : String.join(", and ", conflicts));
     }
 
-    /** A delete and a creation take two versions, and change the {@code contentSeqNo}. That of an exported row is 0. */
-    private static boolean isProvenDescendant(Put base, Put later) {
-        return later.version() - base.version() == 1
-                || isSameState(base, later)
-                || (base.contentSeqNo() > 0 && later.contentSeqNo() == base.contentSeqNo());
+    private static String describeEqualNumbers(List<String> paths) {
+        return "got the same numbers in " + paths + " from both homes, so it lacks an increment if they are counters";
     }
 
     /** The merge counts as an unversioned write after both states. */
@@ -117,13 +130,13 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
                 Json.MAPPER.writeValueAsBytes(fields.getSource()));
     }
 
-    private static boolean isSameState(DocumentRecord base, DocumentRecord row) {
+    static boolean isSameState(DocumentRecord base, DocumentRecord row) {
         return base instanceof Put basePut
                 ? row instanceof Put rowPut && row.version() == base.version() && hasSameSource(basePut, rowPut)
                 : !(row instanceof Put);
     }
 
-    private static boolean hasSameSource(Put first, Put second) {
+    static boolean hasSameSource(Put first, Put second) {
         return FieldMerge.parseSource(first.source()).equals(FieldMerge.parseSource(second.source()));
     }
 

@@ -207,7 +207,7 @@ public final class DocumentUpload {
                     conflicts.add(item);
                 } else if (result.status() == 409 && isFinalDelete(item) && item.version() != null) {
                     conflicts.add(item.toUnversionedDelete());
-                } else if (conflictConsumer != null && isWrittenAgain(result, maybeRepeated)) {
+                } else if (conflictConsumer != null && isWrittenAgain(result)) {
                     conflictConsumer.accept(item);
                 } else {
                     knownSeqNo.accumulateAndGet(result.seqNo(), Math::max);
@@ -223,9 +223,8 @@ public final class DocumentUpload {
     }
 
     /** A later write can equal the row, as after one increment of a counter in each history. */
-    private boolean isWrittenAgain(WriteResult result, boolean maybeRepeated) {
-        return result.status() == 409
-                || (!maybeRepeated && maxReplacedSeqNo != null && result.noopSeqNo() > maxReplacedSeqNo);
+    private boolean isWrittenAgain(WriteResult result) {
+        return result.status() == 409 || (maxReplacedSeqNo != null && result.noopSeqNo() > maxReplacedSeqNo);
     }
 
     private boolean isFinalDelete(Item item) {

@@ -26,6 +26,7 @@ import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.RegionHistory;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.history.StoredDocuments;
+import dev.tidemark.protocol.history.WritePage;
 import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestTarget;
@@ -56,7 +57,6 @@ class LogNodeExportTest {
     private static final long BACKUP_SEQ_NO = 5;
     private static final long FENCED_SEQ_NO = 10;
     private static final long HOLD_END_SEQ_NO = 900;
-    private static final long LATE_LOAD_SEQ_NO = 950;
     private static final long HOME_SEQ_NO = 1_000;
     private static final IndexMetadata INDEX = new IndexMetadata(
             INDEX_ID,
@@ -101,7 +101,6 @@ class LogNodeExportTest {
     private final RestClient client = new RestClient(1, Credentials.NONE);
     private final List<String> writtenLines = new CopyOnWriteArrayList<>();
     private final List<String> rejectionReasons = new CopyOnWriteArrayList<>();
-    private volatile ChangePositions homeChanges = ChangePositions.NONE;
     private volatile Put homeDocument = BASE;
     private HttpServer gateway;
 
@@ -110,10 +109,7 @@ class LogNodeExportTest {
         gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         addRoute("/_history/home", _ -> createHomeHistory());
         addRoute("/_history/documents", _ -> StoredDocuments.fromRecords(List.of(homeDocument)));
-        addRoute("/_history/_late_load", _ -> {
-            homeChanges = homeChanges.withLateLoadSeqNo(LATE_LOAD_SEQ_NO);
-            return Map.of();
-        });
+        addRoute("/_history/writes", _ -> WritePage.fromRecords(HOLD_END_SEQ_NO, HOME_SEQ_NO, List.of(homeDocument)));
         addRoute("/items/_bulk", body -> {
             writtenLines.addAll(body.lines().toList());
             return Map.of("items", List.of(Map.of("index", Map.of("status", 200, "result", "updated"))));
@@ -152,7 +148,6 @@ class LogNodeExportTest {
         assertThat(rejectionReasons).isEmpty();
     }
 
-    /** An expected failure: {@code lateLoadSeqNo} also covers rows that no load has reached. Once it passes, keep only the inner assertion. */
     @Test
     void mergesARowWithACounterUpdateAfterAnInterruptedLoad(@TempDir Path directory) throws IOException {
         // The first load ends before its first row.
@@ -161,10 +156,7 @@ class LogNodeExportTest {
 
         mergeSoldRow(beginLoad(directory));
 
-        assertThatThrownBy(() ->
-                        assertThat(writtenLines).as("%s", rejectionReasons).contains(MERGED_SOURCE))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContainingAll("[status]", "earlier load");
+        assertThat(writtenLines).as("%s", rejectionReasons).contains(MERGED_SOURCE);
     }
 
     private String exportIndex(Catalog fencedCatalog) throws IOException {
@@ -203,7 +195,7 @@ class LogNodeExportTest {
                 List.of(),
                 List.of(),
                 ServedIndex.describeIndexes(catalog, "us"),
-                Map.of(INDEX_ID, homeChanges),
+                Map.of(INDEX_ID, ChangePositions.NONE),
                 EncodedCatalog.encodeCatalog(catalog));
     }
 
