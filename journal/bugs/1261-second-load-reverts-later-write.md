@@ -11,3 +11,5 @@
 **Test.** `BackupIT.recoversTheWritesAfterABackupInOneCommand`.
 
 **Cost.** One catalog record for each index. The second load only names the fields of a document that was written in between.
+
+**Replaced** by the [replay of home's log](../merging-two-homes.md), which has neither that record nor that cost.

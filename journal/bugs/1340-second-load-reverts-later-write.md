@@ -8,6 +8,8 @@
 
 **Fix.** That of 1261: home records the start of the first load. A document that is exactly its row is not named again.
 
-**Test.** `BackupIT.recoversTheWritesAfterABackupInOneCommand`; `RowMergeTest.doesNotUndoAWriteAfterAnEarlierLoad`.
+**Test.** `BackupIT.recoversTheWritesAfterABackupInOneCommand`; `DocumentHistoryTest.doesNotUndoAWriteAfterAnEarlierLoad`.
 
 **Cost.** That of 1261.
+
+**Replaced,** like that fix, by the [replay of home's log](../merging-two-homes.md).

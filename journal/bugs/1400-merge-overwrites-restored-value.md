@@ -6,14 +6,15 @@
 
 **Cause.** The merge compares three states, in which a restored value equals one that nobody has written.
 
-**Partial fix.** If home has the base's source two or more versions later, `load` writes nothing and names the row (`RowMergeTest.keepsADocumentThatHomeHasChangedBack`). The cost is that it also names a document that a feed has sent twice without a change.
+**First attempt.** `load` named a document that had the base's source two or more versions later. That missed the case in which home had also changed another field, and it named a document that a feed had sent twice.
 
-**Open.** If home has also changed another field, such as a counter, the old home's value still wins silently.
+**Fix.** `load` [replays the document's writes](../merging-two-homes.md) from home's log. A field that any of them has changed is a conflict. If the log lacks one, nothing is merged, and the row is named.
 
 | option | why not |
 | --- | --- |
 | Name every document that home has written twice | Two views would reject a sale, which is 905 again. |
 | Read the patch of home's attribute updates | It has the restored fields, but only attributes, and only since the last other write. |
-| Read the document's writes from home's log | It is exact within the log's retention. Not tried, and the next thing to try. |
 
-**Test.** `RowMergeTest.keepsAFieldThatHomeHasChangedBackBesideAnotherChange`, which is expected to fail.
+**Test.** `DocumentHistoryTest.keepsAFieldThatHomeHasChangedBackBesideAnotherChange`; `BackupIT.recoversTheWritesAfterABackupInOneCommand`.
+
+**Cost.** A merge reads home's log since the recovery. After that log's retention, a document that home has written twice is named instead of merged.

@@ -6,10 +6,10 @@
 
 **Cause.** A repeated load took all equal numbers for the first load's own writes.
 
-**Fix.** It does so only if the document is exactly the row, with its version. A merge has a higher version. Other equal numbers are named, with the caveat that an earlier load may have written them.
+**First fix.** It did so only if the document was exactly the row. That also named numbers which the first load had merged. And if the first load was interrupted before a row, and a client then made exactly that row's increment, the second load took the document for the saved row.
 
-**Test.** `RowMergeTest.namesEqualNumbersAgainAfterAPartialMerge`.
+**Fix.** A load [finds its own writes](../merging-two-homes.md) in home's log, by their mark, and repeats the result that it had then.
 
-**Cost.** A repeated load also names a number that the first one has merged, and exits with 1, because the states are the same.
+**Test.** `DocumentHistoryTest.namesEqualNumbersAgainAfterAPartialMerge` and `distinguishesTheLoadedRowFromAnEqualIncrementOfAClient`.
 
-**Related case, by reading.** If the first load is interrupted before a row, and a client then makes exactly that row's increment, the second load takes the document for the saved row. Naming those documents would bring back the false reports of [1340](1340-second-load-reverts-later-write.md).
+**Cost.** One bit in a put's header, from cluster version 0.5.

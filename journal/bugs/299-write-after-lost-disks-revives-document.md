@@ -46,12 +46,17 @@ Requests that were admitted before the report are still saved.
 
 **Tests.** `models/late_hold.pml`; `LostWriteDetectorTest.continuesWithoutAnUnreachableRegionUntilItReportsLostWrites`; `operator_rollback_without_hold_loses_update --after-report` on real processes.
 
-## What remains: the writes before the report
+## The writes before the report
 
 Home has the same disks and messages after a rollback during a cut as after a power loss during a cut, and the brief requires writes in the second case. So it accepts them in the first. Such a write is resolved against a document
-that lacks the lost update. It no longer wins silently: `load` names the document, exits with 1, and keeps the hold. But it does not merge the two, because no backup has the document as it was at the rollback.
+that lacks the lost update. At first `load` only named the document, exited with 1, and kept the hold, because no backup has the document as it was at the rollback.
 
-An older backup cannot be the base of [the merge](905-two-homes-lose-saved-update.md): a field that changed after it, and that one side then changed back, would look unchanged on that side. The old disks themselves are an exact base, if the operator has
-kept a copy. `LogNodeContents` can read one, so `load --backup` could accept it after `resume-writes --skip-exports`. That is not built. `operator_rollback_without_hold_loses_update` without options is the expected failure.
+An older backup alone cannot be the base of [the merge](905-two-homes-lose-saved-update.md): a field that changed after it, and that one side then changed back, would look unchanged on that side.
 
-**Second reading** of the argument that no fix is possible, by an independent model. Holds for accepting the writes. The merge is left to try: home can checkpoint its store in the first term after a possible rollback, and delete that once every region follows it. That is an exact base, as is the copy of the old disks that the file names.
+**Second reading** of the argument that no fix is possible, by an independent model. Holds for accepting the writes. The merge is left to try: home can checkpoint its store in the first term after a possible rollback, and delete that once every region follows it. That is an exact base, as is a copy of the old disks.
+
+**Fix.** Neither is needed: the rolled-back disks still have home's log. `load` [replays it](../merging-two-homes.md) from the document's last put, or from the older backup that `--backup` names, up to the rollback. The merge passes the hold like a row, but home does not count it as one, so no later export replaces it by its version.
+
+**Tests.** `DocumentHistoryTest.takesTheBaseFromTheLogBeforeTheFork`; `LogNodeExportTest.mergesARowWithAnOlderBackupDuringALateHold`; `operator_rollback_without_hold_loses_update` on real processes.
+
+**Cost.** A merge reads the log from that backup, or else all of it. If the log reaches back to neither, the row is named and stays in the file, like a true conflict. The manual asks for a backup within each retention period.

@@ -12,4 +12,6 @@
 
 **Cost.** The catalog has `lastRecovery`. A merged row takes one read at the leader and one conditional write, and each 64 MB of such rows one pass over the recovered export. The backup and the exports must be kept until the old home's writes are loaded; without them, `load` rejects those rows and says what it lacks.
 
-**Second reading,** by an independent model. Open. After an interrupted first load, or one without the directories, a counter update makes the next load reject `sold`: the original symptom. `lateLoadSeqNo` covers the whole index, also rows that no load has reached. Left to try: record which rows were merged. 1340 and 1342 are separate. `LogNodeExportTest.mergesARowWithACounterUpdateAfterAnInterruptedLoad` is the expected failure.
+**Second reading,** by an independent model. After an interrupted first load, or one without the directories, a counter update made the next load reject `sold`: the original symptom. Home recorded only where the first load had begun, which also covered rows that it had not reached.
+
+**Fix of that remainder.** Each put of a load has a mark in home's log, where the next load looks for it. `LogNodeExportTest.mergesARowWithACounterUpdateAfterAnInterruptedLoad` and `DocumentHistoryTest.doesNotUndoAWriteAfterAnEarlierLoad` show it.

@@ -28,7 +28,7 @@ From version 0.4 on, an index in the catalog has `writtenPaths` and `changes.def
 ## Optional fields of a document
 
 A record, a metadata row and a Lucene `_source` value each begin with a header byte. Bits 0 to 2 hold its kind or version, and bits 3 to 5 a code for the
-[last external version](../../docs/writes.md#external-versions) (`ExternalVersionCodec`). In a record, bit 6 marks that the distance to its `contentSeqNo` follows. A reader refuses any other bit. In `buffered.records`, the sign bit
+[last external version](../../docs/writes.md#external-versions) (`ExternalVersionCodec`). In a record, bit 6 marks that the distance to its `contentSeqNo` follows, and bit 7 a put that `load` has written. A reader refuses any other bit. In `buffered.records`, the sign bit
 of a document's version marks such a byte. Until the cluster version is 0.4, the code is 0.
 
 | code | the last external version | further bytes |

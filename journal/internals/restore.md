@@ -87,7 +87,7 @@ NDJSON and bulks cannot hold a line break between a source's JSON tokens, so tha
 | Its layout changed in any region | During the hold, [copies the definition](../catalog-recovery.md) first. After the hold or a re-seed, or if home has changed it too, loads the rows and exits with 1: [rebuild](../../docs/rebuilds.md) it with the first line's definition, and load again. |
 | It was deleted | During the hold, the load of any index repeats that. It fails without a change if the retained index has later writes, unless it has `--allow-missing-writes`. |
 | It was [restored](../../docs/backup.md#deleted-indexes), and the backup has it as deleted or under another name | Fails without a change. Restore it under the exported name, add its aliases, and load again. |
-| A document was written at the recovered home | [Merges the row](../merging-two-homes.md) if it has the backup and the loaded exports. Otherwise it keeps that write, rejects the row by line, and exits with 1. An exported delete wins instead, unless the index has `allow_recreate`, under which the write may be a relisting. |
+| A document was written at the recovered home | [Merges the row](../merging-two-homes.md) if the backup, the loaded exports and home's log give the state that both had. Otherwise it keeps that write, rejects the row by line, and exits with 1. An exported delete wins instead, unless the index has `allow_recreate`, under which the write may be a relisting. |
 
 A region's only tombstones are in its relays' logs. If [their retention](../../docs/configuration.md) does not reach back to the last position
 that home shares, `export` fails. With `--allow-missing-deletes` it looks up every id of the backup instead. Such a delete gets home's version plus one, and an id that was both created and
@@ -149,10 +149,10 @@ is no member after the re-seed, and its gateway may answer 503: add it again wit
 | `POST /_history/catalog/_recover`, `POST /_history/catalog/_compare` | For `recover` and `load`, with a `CatalogTransition`: repeats the lost changes of the catalog; names those that home lacks |
 | `GET /_history/changes?index_id=N&after=N&cursor=N` | For `load`: the earliest write or delete after a position, in the next part of the index |
 | `POST /_history/documents?index_id=N` | For `load`: the stored documents and tombstones of up to 16 `ids` |
-| `POST /_history/_late_load?index_id=N&after=N` | For `load` after the hold: records its start, unless one has begun after that position |
+| `GET /_history/writes?index_id=N&after=N` | For `load`: the next writes to an index in the leader's log, and the gap before them, if any |
 | `DELETE /{index}?if_max_seq_no=N`, `POST /_aliases?if_max_seq_no=N` | For `load`: 409 if an index that is deleted, or loses an alias, may have a write above N that is no row of an export |
 | `"_external_version": "10:earlier_put"` in a bulk action | For `load`, with `external_gte`: the row's [last external version](../../docs/writes.md#external-versions). `version` is then its `_version`. |
-| `"allow_recreate": true` in a bulk action | For `load`: the item may start a deleted id again, whatever the index's setting. With `if_max_seq_no`, it passes the write hold. It needs the role `admin`. |
+| `"allow_recreate": true` in a bulk action | For `load`: the item may start a deleted id again, whatever the index's setting. With `if_max_seq_no`, it passes the write hold, and its put is marked `fromLoad`; a merge has the `version_type` `external` instead of `external_gte`. It needs the role `admin`. |
 | `POST /_write_hold/_loaded` | For `load`: `{"index", "region_indices", "shared_seq_no", "coverage"}` records a complete load. 409 if the export's history does not include the backup, if a region is [refuted](../write-hold.md#the-end-of-the-hold), or if the load is the last and a region is unknown. |
 | `POST /_write_hold/_check`, `POST /_write_hold/_complete` | For `recover`, with an `ExportCoverage`: the refuted and unknown regions; the end of the hold if there are none |
 | `POST /_write_hold/_release` | Ends the write hold: `{"released": true}`, or `false` if there was none. This call and the previous one add `reseed_seq_no` if they begin a deferred re-seed. |

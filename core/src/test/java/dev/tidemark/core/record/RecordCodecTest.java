@@ -45,6 +45,9 @@ class RecordCodecTest {
                         Combinators.combine(ids, numbers, externalVersions, sources)
                                 .as((id, version, external, source) -> new DocumentRecord.Put(
                                         1, 1, id, Math.max(version, external.value()), external, source)),
+                        Combinators.combine(ids, numbers, sources)
+                                .as((id, version, source) -> new DocumentRecord.Put(
+                                        1, 1, id, version, ExternalVersion.NONE, 1, source, true)),
                         Combinators.combine(ids, numbers, externalVersions)
                                 .as((id, version, external) -> new DocumentRecord.Delete(
                                         1, 1, id, Math.max(version, external.value()), external)),

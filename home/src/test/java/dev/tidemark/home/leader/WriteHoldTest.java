@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.protocol.home.ExportCoverage;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;
@@ -52,6 +53,29 @@ class WriteHoldTest {
         assertThat(recordLoad("items", "items")).isNull();
 
         assertThat(home.write(COUNTER_UPDATE).getFirst().getHttpStatus()).isEqualTo(404);
+    }
+
+    @Test
+    void admitsAMergeButDoesNotCountItAsARow() {
+        home.write(createLoadedPut(5, WriteCondition.VersionType.EXTERNAL_GTE));
+        assertThat(getWriteSeqNoBound()).isPositive();
+
+        assertThat(home.write(createLoadedPut(6, WriteCondition.VersionType.EXTERNAL))
+                        .getFirst()
+                        .version())
+                .isEqualTo(6);
+
+        assertThat(getWriteSeqNoBound()).isZero();
+    }
+
+    private long getWriteSeqNoBound() {
+        return home.getApplied().catalog().getIndex("items").changes().writeSeqNoBound();
+    }
+
+    private WriteOperation createLoadedPut(long version, WriteCondition.VersionType versionType) {
+        return withCondition(
+                createIndexWrite("sold", "{}"),
+                new WriteCondition(versionType, version, null, null, Long.MAX_VALUE, true, ExternalVersion.NONE));
     }
 
     @Test

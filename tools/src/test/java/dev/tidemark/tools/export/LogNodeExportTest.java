@@ -8,12 +8,14 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -102,6 +104,9 @@ class LogNodeExportTest {
     private final List<String> writtenLines = new CopyOnWriteArrayList<>();
     private final List<String> rejectionReasons = new CopyOnWriteArrayList<>();
     private volatile Put homeDocument = BASE;
+    private volatile WritePage homeLog = WritePage.fromRecords(HOLD_END_SEQ_NO, HOME_SEQ_NO, List.of(VIEWED));
+    private volatile Catalog homeCatalog =
+            CATALOG.withLastRecovery(new CompletedRecovery(BACKUP_SEQ_NO, 0, HOLD_END_SEQ_NO, null));
     private HttpServer gateway;
 
     @BeforeEach
@@ -109,7 +114,7 @@ class LogNodeExportTest {
         gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         addRoute("/_history/home", _ -> createHomeHistory());
         addRoute("/_history/documents", _ -> StoredDocuments.fromRecords(List.of(homeDocument)));
-        addRoute("/_history/writes", _ -> WritePage.fromRecords(HOLD_END_SEQ_NO, HOME_SEQ_NO, List.of(homeDocument)));
+        addRoute("/_history/writes", _ -> homeLog);
         addRoute("/items/_bulk", body -> {
             writtenLines.addAll(body.lines().toList());
             return Map.of("items", List.of(Map.of("index", Map.of("status", 200, "result", "updated"))));
@@ -159,6 +164,23 @@ class LogNodeExportTest {
         assertThat(writtenLines).as("%s", rejectionReasons).contains(MERGED_SOURCE);
     }
 
+    @Test
+    void mergesARowWithAnOlderBackupDuringALateHold(@TempDir Path directory) throws IOException {
+        Put older = createPut(2, 0, "{\"status\":\"sold\",\"views\":0}");
+        homeCatalog = CATALOG.withClusterVersion(ClusterVersion.V0_5).withWriteHold(WriteHold.WITHOUT_BACKUP);
+        homeLog = WritePage.fromRecords(older.seqNo(), HOME_SEQ_NO, List.of(BASE, VIEWED));
+        homeDocument = VIEWED;
+
+        mergeSoldRow(Objects.requireNonNull(openExport(CATALOG, "items")
+                .createMerger(
+                        directory,
+                        null,
+                        _ -> new SingleDocumentStore(older.seqNo(), CATALOG, older),
+                        row -> rejectionReasons.add(row.reason()))));
+
+        assertThat(writtenLines).as("%s", rejectionReasons).contains(MERGED_SOURCE);
+    }
+
     private String exportIndex(Catalog fencedCatalog) throws IOException {
         var store = new SingleDocumentStore(FENCED_SEQ_NO, fencedCatalog, SOLD);
         StringWriter output = new StringWriter();
@@ -166,11 +188,15 @@ class LogNodeExportTest {
         return output.toString();
     }
 
-    private ConflictMerger beginLoad(Path directory) throws IOException {
+    private ExportTarget openExport(Catalog fencedCatalog, String indexName) throws IOException {
         JsonNode header = Json.MAPPER
-                .readTree(exportIndex(CATALOG).lines().findFirst().orElseThrow())
+                .readTree(exportIndex(fencedCatalog).lines().findFirst().orElseThrow())
                 .required(ExportChecksum.HEADER_PROPERTY_NAME);
-        return Objects.requireNonNull(new ExportTarget(openTarget(), header, "items", true, _ -> {})
+        return new ExportTarget(openTarget(), header, indexName, true, _ -> {});
+    }
+
+    private ConflictMerger beginLoad(Path directory) throws IOException {
+        return Objects.requireNonNull(openExport(CATALOG, "items")
                 .createMerger(
                         directory,
                         directory,
@@ -186,7 +212,7 @@ class LogNodeExportTest {
 
     private RegionHistory createHomeHistory() {
         var epochs = CATALOG.history().appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
-        Catalog catalog = CATALOG.withLastRecovery(new CompletedRecovery(BACKUP_SEQ_NO, 0, HOLD_END_SEQ_NO, null));
+        Catalog catalog = homeCatalog;
         return new RegionHistory(
                 "us",
                 HOME_SEQ_NO,
