@@ -11,7 +11,7 @@
  * refused; and it is not sequenced after the gateway's timeout has ended.
  *
  * With LEASES (LeaseIssuer, LeaseRules), the gateway may stop vouching for the write: it dies, its client disconnects, or its
- * key is revoked. Another request may delete the document at any time. Also checked: the write is not sequenced after a delete
+ * key is revoked. Another request may delete the document at any time; an overwrite has the same rule. Also checked: the write is not sequenced after a delete
  * that followed that moment, nor a lease's duration after it. The write's request may first delete the document itself.
  *
  * Parameters: EPOCHS leaders; SENDS transmissions. The model assumes that a deadline on the leader's clock passes no

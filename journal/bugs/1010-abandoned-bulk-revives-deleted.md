@@ -1,6 +1,6 @@
 # 1010. An abandoned bulk executed after the feed's later, confirmed delete
 
-**Found by** an independent model tester of clients. **Open for a window of about 100 ms.**
+**Found by** an independent model tester of clients. **Open for about 100 ms after a request has waited for an earlier write.**
 
 **How it showed.** A feed's bulk waited in home's low-priority queue. The feed ended, resumed a second later, repeated those items, and deleted a listing. The first bulk then revived it. With Flink, a pause of one gateway left 50 sold listings live.
 
@@ -21,14 +21,16 @@ A gateway that was killed, paused or cut off cancelled nothing. Neither was a re
 | the document since the lease's position | the write needs |
 | --- | --- |
 | Unchanged, or changed by the same request, or the write has a version or another condition | A lease that ended less than 1 s ago, for [920](920-revoked-key-waiting-write.md) |
-| Written by another request | A lease that has not ended |
+| Written by another request, and the write only increments, or deletes a deleted id | A lease that has not ended |
+| Written by another request, even if the same request has written it since, and the write overwrites | Also a lease from after that write. A request waits for such a lease only once |
 | Deleted by another request, even if the same request has deleted it again ([1361](1361-abandoned-edit-revives-deleted.md)), and the write recreates it | Also a lease from after that delete. A request waits for such a lease only once ([1360](1360-distant-bulk-starves-beside-deletes.md)) |
 
 Otherwise the request waits for a renewal, until `write.queue_timeout`. A shared request returns that write to the gateway, which sends it alone if its client is connected. After a pause, a gateway renews nothing for 250 ms, because it has not yet read
-the closes of its connections. `models/write_resend.pml` checks the rules under `LEASES`, with one overtaking delete.
+the closes of its connections. `models/write_resend.pml` checks the rules under `LEASES`, with one overtaking delete or write.
 
-**What remains.** An abandoned write can still replace a later write other than a delete, if both take their positions before its lease ends, about 100 ms after the gateway's last renewal reaches home. It can undo a delete in that time only if its request had already waited for an earlier delete of one of its ids, from any client, and the gateway had renewed the lease after that one. A wait for every write would close that,
-but then no writer of a counter's document could proceed unless each reserved the document for a round trip to its gateway. That allows four writes per second from a distant region.
+**What remains.** An abandoned write can replace a later one for about 100 ms only if its request had already waited for an earlier write to one of its ids, from any client, and the gateway had renewed the lease after that one.
+Deletes have a wait of their own, so a counter does not use it up. A wait for every write starves the request: each renewal is a round trip old, so a document that changes once per round trip always has a later write ([1360](1360-distant-bulk-starves-beside-deletes.md)).
+Reserving the document instead makes its counter wait for a round trip to the other gateway.
 
 **Rejected.**
 
@@ -36,7 +38,7 @@ but then no writer of a counter's document could proceed unless each reserved th
 - A lease that counts from its arrival. A paused leader finds old renewals in its socket (`NO_LEASE_DEADLINE`).
 - Making the later write wait, which puts normal writes behind a job.
 
-**Tests.** `WriteLeaseTest`, and the script `feed_abandoned_bulk_revives_deleted --kill-gateway`. `replacesNoWriteWithinItsLease` and `recreatesNoDocumentAfterWaitingForAnotherDelete` are the expected failures.
+**Tests.** `WriteLeaseTest`, and the script `feed_abandoned_bulk_revives_deleted --kill-gateway`. `replacesNoWriteAfterWaitingForAnotherWrite` and `recreatesNoDocumentAfterWaitingForAnotherDelete` are the expected failures.
 
-**Cost.** Up to 20 small messages per second from each gateway with pending writes, and one key lookup per pending request and interval. An unversioned write that recreates an id just deleted through another gateway waits for one more round trip.
+**Cost.** Up to 20 small messages per second from each gateway with pending writes, and one key lookup per pending request and interval. An unversioned write that overwrites a document, or recreates an id, that another request has just written waits for one more round trip and a renewal.
 The writes of a paused gateway wait for it after 1 s. Not measured. A gateway of 0.4.0 sends no lease, and a leader of 0.4.0 ignores it.

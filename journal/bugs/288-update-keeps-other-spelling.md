@@ -35,6 +35,7 @@ replaces, and move each new value to the stored key. [The rules](../../docs/writ
 
 **Fix.** `UnmappedPrefixes` keeps an update from guessing. A null or an empty array gets 400 if a stored value would remain under a longer key. The keys count as independent if the patch has both, if the shorter one
 has a scalar or is already cleared, or if the dot is between two digits, as in the manual's example.
+A path that is already cleared gets the 400 too if the update changes nothing else, because that drops no field. The cost is a second merge of each update that changes nothing, and a 400 for the retry of such an update.
 
 **Undone.** A first version did more, and a tester found three regressions in it. It moved a dotted key into a stored null ([1111](1111-dotted-key-moved-into-null.md)), refused an array of objects unless it equalled the stored one
 ([1110](1110-cleared-path-error-confirms-hidden-value.md)), and refused an object in a script ([1112](1112-object-assignment-refused.md)).
@@ -45,19 +46,18 @@ has a scalar or is already cleared, or if the dot is between two digits, as in t
 - A 400 for every dotted key beside a stored null. Setting `sale.buyer` after `sale` was cleared is plain use, and in a replay the 400 would drop the update's other fields.
 - Moving a dotted key into the null. The next value of the shorter key erases it.
 - Removing the stored null when a dotted key arrives. That changes a field that the update does not name, and a later mapping may give it a `null_value`.
-- A 400 for a null that is already stored. A replay of `{"state":"sold","weight":null}` beside `"weight.unit"` would then lose `sold`.
+- A 400 for every null that is already stored. A replay of `{"state":"sold","weight":null}` beside `"weight.unit"` would then lose `sold`.
 
 **Cost.** One kind of update that got 200 now gets 400, with the remedy in the reason.
 
-**Tests.** `DottedPathResolverTest.refusesToPutAClearedPathBesideAValueThatMayBeBelowIt`, `UpdateShortcutTest`. Expected to fail: `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay`, and the rule of
-`UpdateShortcutTest` for a repeated null.
+**Tests.** `DottedPathResolverTest.refusesToPutAClearedPathBesideAValueThatMayBeBelowIt`, `UpdateShortcutTest`. Expected to fail: `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay`.
 
-**What remains.** As in 0.4.0, an unmapped `"sale.buyer"` stays, with status 200, if `sale` is set to null while it is already null, as in a replay. It also stays if `sale` gets an array that is not empty, if a script assigns an object to it,
-or if the update clears a hidden path. A template's copy or a later rebuild then finds the value. Mapping `sale`, or sending both keys, avoids it.
+**What remains.** As in 0.4.0, an unmapped `"sale.buyer"` stays, with status 200, if `sale` is set to null while it is already null, together with another change, as in a replay. It also stays if `sale` gets an array that is not empty, if a script assigns an object to it,
+or if either key is hidden ([1290](1290-limits-reveal-size-of-hidden-values.md)). A template's copy or a later rebuild then finds the value. Mapping `sale`, or sending both keys, avoids it.
 No rule can save these updates and be right. The source `{"a":null,"a.b":1}` and the update `{"a":null}` arise both where `a.b` is a path, and must go, and where it is a host name, and must stay (341). Home stores nothing that tells them apart.
 The same holds for an array or an assigned object. Only a 400 is right in both, and each such 400 is a known worse bug: in a replay it drops the update's other fields and undoes a sale (880), in a script it was 1112, and at a hidden path it is the leak 1110.
 
 A document that an earlier release gave both values keeps them until those keys are written again: nothing tells them from values that were indexed on purpose.
 The property test found that a patch with both a null and an empty object for one path can report `updated` when it is repeated, though no value changes.
 
-**Second reading** of the argument that no fix is possible, by an independent model. Holds: no saved result is right for both readings. "Each such 400 is worse" does not hold for a repeated null at a visible path in an update that changes nothing else, as in the expected failure. A 400 there drops no field, and ends the silent 200.
+**Second reading** of the argument that no fix is possible, by an independent model. Holds: no saved result is right for both readings. "Each such 400 is worse" does not hold for a repeated null at a visible path in an update that changes nothing else, which now gets 400.

@@ -8,7 +8,8 @@ import dev.tidemark.protocol.home.WriteOperation;
 
 /** Decides whether the {@link WriteLease} of a request lets an operation change its document, or whether it must wait for a renewal. */
 record LeaseRules(long gracePeriodNanos) {
-    boolean permitsWrite(Item item, DocumentState current, long nowNanos) {
+    /** {@code onlyIncrements} is whether the operation keeps the effect of every earlier write. */
+    boolean permitsWrite(Item item, boolean onlyIncrements, DocumentState current, long nowNanos) {
         WriteLease lease = item.request().findLease();
         if (lease == null) {
             return true;
@@ -22,25 +23,22 @@ record LeaseRules(long gracePeriodNanos) {
         }
         PendingRequest request = item.request();
         boolean deleted = current.kind() == DocumentState.Kind.DELETED;
-        // Recorded for a delete too, whose own tombstone would hide this one from the later operations.
-        if (deleted && !request.hasEarlierRecord(item.index(), current.seqNo())) {
-            request.recordOvertakingDelete(current.seqNo());
+        boolean hasOwnRecord = request.hasEarlierRecord(item.index(), current.seqNo());
+        // Deletes are counted apart, so that a wait for a counter does not use up the wait for a delete.
+        OvertakingWrites overtaking = deleted ? request.getOvertakingDeletes() : request.getOvertakingChanges();
+        // Recorded for every operation, whose own record would hide this one from the later operations.
+        if (!hasOwnRecord) {
+            overtaking.recordWrite(current.seqNo());
         }
         WriteOperation operation = item.getOperation();
-        if (isOrderedByCondition(operation)) {
+        WriteCondition condition = operation.condition();
+        if (condition != null && condition.ordersWrite()) {
             return true;
         }
-        // Waiting for each later write, or for each of many deletes, would starve the request.
-        boolean recreates = deleted && operation.type() != WriteOperation.Type.DELETE;
-        if (recreates && request.getLastOvertakingDeleteSeqNo() > lease.seqNo()) {
-            return request.selectAwaitedDelete() <= lease.seqNo() && overdueNanos < 0;
+        boolean overwrites = deleted ? operation.type() != WriteOperation.Type.DELETE : !onlyIncrements;
+        if (overwrites && overtaking.hasWriteAfter(lease.seqNo())) {
+            return overtaking.selectAwaitedSeqNo() <= lease.seqNo() && overdueNanos < 0;
         }
-        return overdueNanos < 0 || request.hasEarlierRecord(item.index(), current.seqNo());
-    }
-
-    private static boolean isOrderedByCondition(WriteOperation operation) {
-        WriteCondition condition = operation.condition();
-        return condition != null
-                && (condition.version() != null || condition.ifSeqNo() != null || condition.ifMaxSeqNo() != null);
+        return overdueNanos < 0 || hasOwnRecord;
     }
 }

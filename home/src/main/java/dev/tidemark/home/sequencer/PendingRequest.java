@@ -44,6 +44,8 @@ final class PendingRequest {
     private final WriteResult[] results;
     private final CompletableFuture<List<WriteResult>> response = new CompletableFuture<>();
     private final long byteCount;
+    private final OvertakingWrites overtakingDeletes = new OvertakingWrites();
+    private final OvertakingWrites overtakingChanges = new OvertakingWrites();
     private volatile SourceChecks sourceChecks = SourceChecks.NONE_RECORDED;
     private @Nullable WriteLease lease;
     private boolean timedOut;
@@ -55,8 +57,6 @@ final class PendingRequest {
     private int resultCount;
     private int receiptResultCount;
     private int firstRefusedIndex = Integer.MAX_VALUE;
-    private long lastOvertakingDeleteSeqNo;
-    private long awaitedDeleteSeqNo;
     private long firstSeqNo = Long.MAX_VALUE;
 
     /** Starts after the first operations, whose {@code committedResults} come from an earlier attempt. */
@@ -202,21 +202,12 @@ final class PendingRequest {
         lease = renewed;
     }
 
-    /** Records that an operation has found another request's tombstone at {@code seqNo}, after the position of the lease. */
-    void recordOvertakingDelete(long seqNo) {
-        lastOvertakingDeleteSeqNo = Math.max(lastOvertakingDeleteSeqNo, seqNo);
+    OvertakingWrites getOvertakingDeletes() {
+        return overtakingDeletes;
     }
 
-    long getLastOvertakingDeleteSeqNo() {
-        return lastOvertakingDeleteSeqNo;
-    }
-
-    /** Returns the position of the only delete that the request waits for: the last overtaking one at the first call. */
-    long selectAwaitedDelete() {
-        if (awaitedDeleteSeqNo == 0) {
-            awaitedDeleteSeqNo = lastOvertakingDeleteSeqNo;
-        }
-        return awaitedDeleteSeqNo;
+    OvertakingWrites getOvertakingChanges() {
+        return overtakingChanges;
     }
 
     /** Returns whether an operation before {@code index} has the record at {@code seqNo}. */

@@ -338,6 +338,7 @@ public final class Sequencer {
     private void sequenceWrite(Slice slice, WritePreparer.PreparedWrites prepared) {
         DocumentKey key = prepared.findNextKey();
         int mergedBytes = prepared.countNextMergedBytes();
+        boolean onlyIncrements = prepared.isNextIncrement();
         Resolution resolution = prepared.resolveNextWrite();
         Item item = slice.items.removeFirst();
         Share share = slice.share;
@@ -389,14 +390,17 @@ public final class Sequencer {
             case Resolution.StoreFailed _ ->
                 suspendRequest(item, _ -> term.loop().schedule(STORE_RETRY_DELAY, () -> resumeRequest(item.request())));
             case Resolution.Changed _
-            when !leaseRules.permitsWrite(item, current, nowNanos) -> {
+            when !leaseRules.permitsWrite(item, onlyIncrements, current, nowNanos) -> {
                 releaseDocument(item);
                 deferExpensiveWrite(
                         item,
                         _ -> resumeWhen(
                                 item.request(),
                                 () -> leaseRules.permitsWrite(
-                                        item, current, term.loop().getNanoTime())));
+                                        item,
+                                        onlyIncrements,
+                                        current,
+                                        term.loop().getNanoTime())));
             }
             case Resolution.Changed change
             when change.cost().excessStepCount() > 0 && !flowControl.admitsExcessSteps() -> {

@@ -90,6 +90,12 @@ final class WritePreparer {
             return write == null ? null : write.getKey();
         }
 
+        /** Returns the {@link ParsedWrite#isIncrement} of the next operation. */
+        boolean isNextIncrement() {
+            ParsedWrite write = writes.element().write();
+            return write != null && write.isIncrement();
+        }
+
         void skipNextWrite() {
             writes.poll();
         }

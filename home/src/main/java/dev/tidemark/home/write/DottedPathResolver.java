@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
@@ -31,9 +30,11 @@ final class DottedPathResolver {
     /** Replaces recursion, because no limit on nesting applies to the dots in a key. */
     private final Queue<PathGroup> pendingGroups = new ArrayDeque<>();
 
-    private final UnmappedPrefixes unmappedPrefixes = new UnmappedPrefixes();
+    private final UnmappedPrefixes unmappedPrefixes;
 
-    private DottedPathResolver() {}
+    private DottedPathResolver(UnmappedPrefixes.Policy clearPolicy) {
+        unmappedPrefixes = new UnmappedPrefixes(clearPolicy);
+    }
 
     /** {@code merged} is the result of merging {@code patch} into {@code source} by literal keys. */
     static byte[] resolvePaths(
@@ -42,9 +43,9 @@ final class DottedPathResolver {
             byte[] patch,
             MappedPath rootPath,
             int maxMemberCount,
-            BooleanSupplier skipsClearCheck) {
+            UnmappedPrefixes.Policy clearPolicy) {
         MergedMember root = MergedMember.createRoot(merged, source, patch, maxMemberCount);
-        DottedPathResolver resolver = new DottedPathResolver();
+        DottedPathResolver resolver = new DottedPathResolver(clearPolicy);
         List<Cursor> cursors = new ArrayList<>();
         addChildCursors(root, false, cursors);
         resolver.enqueueGroups(rootPath, cursors);
@@ -52,7 +53,7 @@ final class DottedPathResolver {
             PathGroup group = resolver.pendingGroups.remove();
             resolver.enqueueGroups(group.path(), resolver.resolveGroup(group));
         }
-        resolver.unmappedPrefixes.checkClearedPaths(skipsClearCheck);
+        resolver.unmappedPrefixes.checkClearedPaths();
         ByteArrayBuilder output = new ByteArrayBuilder(merged.length);
         root.writeValue(output);
         return output.toByteArray();

@@ -37,6 +37,14 @@ final class HiddenValueGuard {
                 && hasMatchingValue(patch, (path, value) -> UnmappedPrefixes.isCleared(value) && isHidden.test(path));
     }
 
+    static boolean isHiddenMember(MergedMember member, IndexRules index) {
+        if (!index.hidesFields()) {
+            return false;
+        }
+        String path = member.findPath(MAX_PATH_LENGTH);
+        return path == null || index.hidesPath(path);
+    }
+
     /** An array of objects replaces the stored ones with their hidden members. */
     private static boolean replacesPath(byte[] patch, Predicate<String> pathFilter, IndexRules index) {
         Predicate<String> isSelected = cacheResults(pathFilter);

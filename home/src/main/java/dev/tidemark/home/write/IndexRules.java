@@ -15,6 +15,7 @@ import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.SourceMappings;
 import dev.tidemark.mapping.StrictWaiver;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -95,13 +96,20 @@ final class IndexRules {
     }
 
     SourceMerger.Merged mergeSource(byte[] source, byte[] patch, int maxMemberCount) {
-        return SourceMerger.mergeSource(
-                source, patch, rootPath, maxMemberCount, () -> HiddenValueGuard.clearsHiddenPath(patch, this));
+        return SourceMerger.mergeSource(source, patch, rootPath, maxMemberCount, createClearPolicy(patch, false));
+    }
+
+    private UnmappedPrefixes.Policy createClearPolicy(byte[] patch, boolean checksRepeatedClear) {
+        return new UnmappedPrefixes.Policy(
+                () -> HiddenValueGuard.clearsHiddenPath(patch, this),
+                member -> HiddenValueGuard.isHiddenMember(member, this),
+                checksRepeatedClear);
     }
 
     /** Merges the null of {@code patch}, which an object will replace, so that no path stays cleared beside a longer key. */
     SourceMerger.Merged clearBeforeAssignment(byte[] source, byte[] patch, int maxMemberCount) {
-        return SourceMerger.mergeSource(source, patch, rootPath, maxMemberCount, () -> true);
+        return SourceMerger.mergeSource(
+                source, patch, rootPath, maxMemberCount, UnmappedPrefixes.Policy.ofVisibleMembers(() -> true));
     }
 
     /** Returns the result of {@code edit}, which is that of the body {@code updateBody}. See {@link SourceEdit#applyTo}. */
@@ -109,7 +117,28 @@ final class IndexRules {
         return checks.runEdit(
                 new SourceChecks.EditKey(rules, ByteBuffer.wrap(updateBody), ByteBuffer.wrap(source)),
                 edit.countRepeatedBytes(source.length) > MAX_QUICK_REPEATED_BYTES,
-                maxMemberCount -> edit.applyTo(source, this, maxMemberCount));
+                maxMemberCount -> {
+                    SourceMerger.Merged merged = edit.applyTo(source, this, maxMemberCount);
+                    if (!merged.changed() || Arrays.equals(merged.source(), source)) {
+                        checkRepeatedClear(edit, source, maxMemberCount);
+                    }
+                    return merged;
+                });
+    }
+
+    /**
+     * {@code edit} changes nothing in {@code source}, so a refusal drops no other field, not even in a replay. That it changes nothing must
+     * not confirm a guess of a hidden value.
+     */
+    private void checkRepeatedClear(SourceEdit edit, byte[] source, int maxMemberCount) {
+        byte[] patch = edit.buildSuppliedValues();
+        if (!HiddenValueGuard.suppliesHiddenValue(edit, this)) {
+            var _ = SourceMerger.mergeSource(source, patch, rootPath, maxMemberCount, createClearPolicy(patch, true));
+        }
+    }
+
+    PartialPoints findPartialPoints(SourceEdit edit) {
+        return new PartialPoints(edit.buildSuppliedValues(), rootPath);
     }
 
     /** See {@link IncrementCheck#checkResult}. */

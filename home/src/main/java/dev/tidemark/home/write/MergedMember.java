@@ -4,6 +4,7 @@ import dev.tidemark.home.write.JsonMembers.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.util.ByteArrayBuilder;
 
@@ -22,6 +23,7 @@ final class MergedMember {
     }
 
     private final Budget budget;
+    private final @Nullable MergedMember parent;
     private final Member member;
     private final @Nullable Member stored;
     private final @Nullable Member patched;
@@ -32,11 +34,17 @@ final class MergedMember {
 
     /** {@code stored} and {@code patched} are the members that the same keys select in the old source and in the patch. */
     private MergedMember(
-            Member member, @Nullable Member stored, @Nullable Member patched, boolean inArray, Budget budget) {
+            @Nullable MergedMember parent,
+            Member member,
+            @Nullable Member stored,
+            @Nullable Member patched,
+            boolean inArray,
+            Budget budget) {
         if (--budget.remainingMemberCount < 0) {
             throw new SourceChecks.DeferredException();
         }
         this.budget = budget;
+        this.parent = parent;
         this.member = member;
         this.stored = stored;
         this.patched = patched;
@@ -46,6 +54,7 @@ final class MergedMember {
 
     static MergedMember createRoot(byte[] merged, byte[] source, byte[] patch, int maxMemberCount) {
         return new MergedMember(
+                null,
                 JsonMembers.wrapRoot(merged),
                 JsonMembers.wrapRoot(source),
                 JsonMembers.wrapRoot(patch),
@@ -55,6 +64,20 @@ final class MergedMember {
 
     String getName() {
         return member.name();
+    }
+
+    /** Returns the dotted path from the root, or null if it has more than {@code maxLength} characters. */
+    @Nullable
+    String findPath(int maxLength) {
+        if (parent == null) {
+            return "";
+        }
+        String parentPath = parent.findPath(maxLength);
+        if (parentPath == null || parent.isArray()) {
+            return parentPath;
+        }
+        String prefix = parent.parent == null ? "" : parentPath + ".";
+        return prefix.length() + getName().length() > maxLength ? null : prefix + getName();
     }
 
     boolean isInSource() {
@@ -69,14 +92,14 @@ final class MergedMember {
         return inArray;
     }
 
-    /** Returns whether a scalar of the source, other than null, remains at or below this member, which is not in the patch. */
-    boolean keepsStoredScalar() {
+    /** Returns whether a visible scalar of the source, other than null, remains at or below this member, which is not in the patch. */
+    boolean keepsStoredScalar(Predicate<MergedMember> isHidden) {
         if (removed || !value.equals(member)) {
             return false;
         }
         return (isObject() || isArray())
-                ? listChildren().stream().anyMatch(MergedMember::keepsStoredScalar)
-                : !value.isNull();
+                ? listChildren().stream().anyMatch(child -> child.keepsStoredScalar(isHidden))
+                : !value.isNull() && !isHidden.test(this);
     }
 
     /** Returns whether this member of the patch may leave its key for a stored one. */
@@ -109,13 +132,18 @@ final class MergedMember {
             Map<String, Member> patchedMembers = indexMembers(patched);
             children = JsonMembers.splitObject(value.json(), value.valueStart()).stream()
                     .map(child -> new MergedMember(
-                            child, storedMembers.get(child.name()), patchedMembers.get(child.name()), inArray, budget))
+                            this,
+                            child,
+                            storedMembers.get(child.name()),
+                            patchedMembers.get(child.name()),
+                            inArray,
+                            budget))
                     .toList();
         } else if (children == null && isArray()) {
             children = JsonMembers.splitArray(value.json(), value.valueStart()).stream()
                     .map(element -> isInPatch()
-                            ? new MergedMember(element, null, element, true, budget)
-                            : new MergedMember(element, element, null, true, budget))
+                            ? new MergedMember(this, element, null, element, true, budget)
+                            : new MergedMember(this, element, element, null, true, budget))
                     .toList();
         }
         return children == null ? List.of() : children;

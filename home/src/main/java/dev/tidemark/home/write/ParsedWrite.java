@@ -49,6 +49,9 @@ public final class ParsedWrite {
         if (update != null && operation.concealsHiddenValues()) {
             HiddenValueGuard.checkScript(update.edit(), index);
         }
+        if (update != null && update.attributeEdit() == null && !condition.ordersWrite()) {
+            index.findPartialPoints(update.edit()).checkReplayable();
+        }
         key = new DocumentKey(index.getIndexId(), operation.id());
         this.checks = checks;
         bodyCost = operation.type() == WriteOperation.Type.INDEX || operation.type() == WriteOperation.Type.CREATE
@@ -72,6 +75,11 @@ public final class ParsedWrite {
         return key;
     }
 
+    /** Returns whether this write is a script without an assignment, so that it overwrites nothing in a live document. */
+    public boolean isIncrement() {
+        return update != null && update.edit() instanceof UpdateScript script && !script.hasAssignment();
+    }
+
     /** Returns whether {@link #resolveWrite} may need the source of a live document. An index operation may be an attribute update. */
     public static boolean mayNeedSource(WriteOperation operation) {
         return operation.type() == WriteOperation.Type.UPDATE || operation.type() == WriteOperation.Type.INDEX;
@@ -86,6 +94,7 @@ public final class ParsedWrite {
         AttributeEdit edit = update == null ? null : update.attributeEdit();
         AttributeState attributes = current.attributes();
         return edit != null
+                && !makesVersionExact(current)
                 && attributes != null
                 && edit.hasAllFields(attributes.patch())
                 && !index.needsValidation(current, attributes.patch());
@@ -169,7 +178,14 @@ public final class ParsedWrite {
     }
 
     private @Nullable AttributeState findAttributeUpdate(DocumentState current, byte[] source) {
-        return schema.supports(ClusterVersion.V0_4) ? index.getAttributeRules().findNextState(current, source) : null;
+        return schema.supports(ClusterVersion.V0_4) && !makesVersionExact(current)
+                ? index.getAttributeRules().findNextState(current, source)
+                : null;
+    }
+
+    /** Such a write must be a put, whose position shows that the stored external version is exact. */
+    private boolean makesVersionExact(DocumentState current) {
+        return condition.version() != null && schema.getVersionRules().hasInexactVersion(current);
     }
 
     private Resolution resolveUpdate(UpdateBody body, DocumentState current) {
@@ -284,7 +300,8 @@ public final class ParsedWrite {
 
     /** Returns the versions after this write, or throws its conflict. */
     private Accepted computeVersions(DocumentState current) {
-        return switch (schema.getVersionRules().decideVersions(current, isDelete(), condition)) {
+        return switch (schema.getVersionRules()
+                .decideVersions(current, isDelete(), () -> putsNewSource(current), condition)) {
             case Accepted accepted -> accepted;
             case VersionRules.Conflict(String reason) -> throw createConflict(reason);
         };
@@ -327,6 +344,11 @@ public final class ParsedWrite {
                 && (isDelete()
                         ? current.kind() == Kind.DELETED
                         : mayCompareSource() && Arrays.equals(current.source(), operation.body()));
+    }
+
+    private boolean putsNewSource(DocumentState current) {
+        return operation.type() == WriteOperation.Type.INDEX
+                && !(mayCompareSource() && Arrays.equals(current.source(), operation.body()));
     }
 
     private boolean mayCompareSource() {

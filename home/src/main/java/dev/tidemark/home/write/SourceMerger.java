@@ -4,7 +4,6 @@ import dev.tidemark.home.write.JsonMembers.Member;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import tools.jackson.core.util.ByteArrayBuilder;
 
@@ -35,16 +34,15 @@ final class SourceMerger {
 
     /**
      * {@code source} and {@code patch} must be well-formed JSON objects without duplicate keys. Throws a {@link SourceChecks.DeferredException}
-     * if their dotted keys need a tree of over {@code maxMemberCount} members. For {@code skipsClearCheck}, see
-     * {@link UnmappedPrefixes#checkClearedPaths}.
+     * if their dotted keys need a tree of over {@code maxMemberCount} members.
      */
     static Merged mergeSource(
-            byte[] source, byte[] patch, MappedPath rootPath, int maxMemberCount, BooleanSupplier skipsClearCheck) {
+            byte[] source, byte[] patch, MappedPath rootPath, int maxMemberCount, UnmappedPrefixes.Policy clearPolicy) {
         SourceMerger merger = new SourceMerger(source.length + patch.length);
         merger.mergeObject(source, 0, source.length, patch, 0, rootPath);
         byte[] merged = merger.output.toByteArray();
         byte[] resolved = merger.hasDottedKey
-                ? DottedPathResolver.resolvePaths(merged, source, patch, rootPath, maxMemberCount, skipsClearCheck)
+                ? DottedPathResolver.resolvePaths(merged, source, patch, rootPath, maxMemberCount, clearPolicy)
                 : merged;
         if (Arrays.equals(resolved, merged)) {
             return new Merged(merged, merger.changed, merger.nested);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -16,11 +17,30 @@ import tools.jackson.core.JsonToken;
  * The rules of one merge for an unmapped path that a dotted key continues. {@code "a.b"} may be a member of the object {@code a}, which a
  * template or a later rebuild indexes, or a key of its own, as with host names. Removing it with {@code a} could lose a value, and keeping
  * it could leave a cleared value searchable. So an update clears a path beside such a value only if it names both keys, if the path
- * has a scalar or is already cleared, or if the dot is a decimal point.
+ * has a scalar or, by the {@link Policy}, is already cleared, or if the dot is a decimal point.
  */
 final class UnmappedPrefixes {
+    /**
+     * When a merge is refused.
+     *
+     * @param skipsCheck asked only if the merge would otherwise be refused
+     * @param isHidden selects the stored members whose presence no refusal may reveal
+     * @param checksRepeatedClear whether a path that is already cleared is checked too
+     */
+    record Policy(BooleanSupplier skipsCheck, Predicate<MergedMember> isHidden, boolean checksRepeatedClear) {
+        static Policy ofVisibleMembers(BooleanSupplier skipsCheck) {
+            return new Policy(skipsCheck, _ -> false, false);
+        }
+    }
+
+    private final Policy policy;
+
     /** The stored members that the patch must replace, each with the key by which it clears a prefix of theirs. */
     private final Map<MergedMember, String> clearingKeysByMember = new LinkedHashMap<>();
+
+    UnmappedPrefixes(Policy policy) {
+        this.policy = policy;
+    }
 
     /** {@code patchValues} replace {@code storedValues}, at a path that {@code longerKeys} continue. */
     void recordReplacement(List<MergedMember> storedValues, List<MergedMember> patchValues, List<Cursor> longerKeys) {
@@ -29,7 +49,7 @@ final class UnmappedPrefixes {
                 || Stream.concat(storedValues.stream(), patchValues.stream())
                         .filter(member -> member.isInSource() && !member.isInArray())
                         .map(MergedMember::getStoredValue)
-                        .anyMatch(stored -> isLeaf(stored) || isCleared(stored));
+                        .anyMatch(stored -> isLeaf(stored) || (isCleared(stored) && !policy.checksRepeatedClear()));
         if (!independent) {
             streamPathKeys(longerKeys)
                     .map(Cursor::member)
@@ -39,14 +59,13 @@ final class UnmappedPrefixes {
     }
 
     /**
-     * Throws status 400 if the finished merge keeps a value below a path that it clears, unless {@code skipsCheck}, which is asked only
-     * then. The error quotes no stored key, which may be hidden.
+     * Throws status 400 if the finished merge keeps a value below a path that it clears. The error quotes no stored key.
      */
-    void checkClearedPaths(BooleanSupplier skipsCheck) {
+    void checkClearedPaths() {
         clearingKeysByMember.entrySet().stream()
-                .filter(entry -> entry.getKey().keepsStoredScalar())
+                .filter(entry -> entry.getKey().keepsStoredScalar(policy.isHidden()))
                 .findFirst()
-                .filter(_ -> !skipsCheck.getAsBoolean())
+                .filter(_ -> !policy.skipsCheck().getAsBoolean())
                 .ifPresent(entry -> {
                     throw ApiException.illegalArgument("cannot clear the unmapped [" + entry.getValue()
                             + "], because a stored key continues it after a dot, and may or may not be a part of it; also send"

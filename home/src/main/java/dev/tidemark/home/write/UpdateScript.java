@@ -55,6 +55,15 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
         }
     }
 
+    boolean hasAssignment() {
+        for (Statement statement : statements) {
+            if (statement.operator() == Operator.ASSIGN) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** As in OpenSearch, the result always counts as changed. */
     @Override
     public SourceMerger.Merged applyTo(byte[] source, IndexRules index, int maxMemberCount) {
@@ -103,17 +112,31 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
         return values;
     }
 
-    /** Returns the statement's field, or null if its object lacks it. Throws status 400 if there is no such object. */
+    /**
+     * Returns the statement's field, or null if it is missing. Throws status 400 if a parent is no object, unless an assignment can create
+     * that parent without replacing a value. A replay may find the parent cleared by a later update.
+     */
     private static @Nullable Member findMember(byte[] source, Statement statement) {
         Member member = JsonMembers.wrapRoot(source);
+        // A missing parent may be stored under another spelling.
+        boolean hasDottedKey = statement.keys().stream().anyMatch(key -> key.contains("."));
         for (int depth = 0; depth < statement.keys().size(); depth++) {
             if (member == null || !member.isObject()) {
+                if (statement.operator() == Operator.ASSIGN
+                        && (member == null ? !hasDottedKey : UnmappedPrefixes.isCleared(member))) {
+                    return null;
+                }
                 String parentName = String.join(".", statement.keys().subList(0, depth));
                 throw createFailure(
                         statement, "[" + parentName + "] is " + (member == null ? "missing" : "not an object"));
             }
-            member = JsonMembers.findMember(
-                    source, member.valueStart(), statement.keys().get(depth));
+            String key = statement.keys().get(depth);
+            List<Member> siblings = member.listChildren();
+            member = null;
+            for (Member sibling : siblings) {
+                hasDottedKey |= sibling.name().contains(".");
+                member = sibling.name().equals(key) ? sibling : member;
+            }
         }
         return member;
     }

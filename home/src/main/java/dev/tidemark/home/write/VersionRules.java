@@ -8,11 +8,13 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.WrittenPaths;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersion.Origin;
+import dev.tidemark.home.store.AttributeState;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentState.Kind;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteCondition.VersionType;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -50,7 +52,9 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
 
     record Conflict(String reason) implements Decision {}
 
-    Decision decideVersions(DocumentState current, boolean isDelete, WriteCondition condition) {
+    /** {@code putsNewSource} is whether the write is an index operation that does not repeat the stored source. */
+    Decision decideVersions(
+            DocumentState current, boolean isDelete, BooleanSupplier putsNewSource, WriteCondition condition) {
         Long version = condition.version();
         ExternalVersion stored = current.externalVersion();
         long nextVersion = current.version() == Long.MAX_VALUE ? Long.MAX_VALUE : current.version() + 1;
@@ -90,9 +94,16 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
             versionIfEqual = version;
         } else if (isDelete) {
             equalAllowed = admitsEqualDelete(current, condition);
+        } else if (condition.versionType() == VersionType.EXTERNAL) {
+            // Nothing has changed the document since, so another source is the database's next one.
+            equalAllowed = hasInexactVersion(current)
+                    && current.seqNo() < separateVersionsSeqNo
+                    && lastWriteHadVersion
+                    && putsNewSource.getAsBoolean();
+            versionIfEqual = nextVersion;
         } else {
             // A repeated put must undo neither a delete nor a later update.
-            equalAllowed = condition.versionType() == VersionType.EXTERNAL_GTE && live && lastWriteHadVersion;
+            equalAllowed = live && lastWriteHadVersion;
         }
         if (equalAllowed && provided.value() == stored.value()) {
             return new Accepted(versionIfEqual, provided);
@@ -109,16 +120,23 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
             return gte;
         }
         return switch (stored.origin()) {
-            // Release 0.3.0 stored version 10 and an unversioned update as version 11.
             case LAST_WRITE ->
                 gte || (stored.isImpliedBy(current.version()) && current.seqNo() < catalog.exactVersionsSeqNo());
-            case EARLIER_PUT -> gte && !isDefaultLoadRow(condition);
+            case EARLIER_PUT -> (gte || hasInexactVersion(current)) && !isDefaultLoadRow(condition);
             // A repeated delete must not remove the document that has been created since. Until a tombstone refuses
             // replays, that may be one.
             case EARLIER_DELETE, LOST_DELETE ->
                 (stored.equals(ExternalVersion.NONE) || !catalog.supports(ClusterVersion.V0_5))
                         && !isDefaultLoadRow(condition);
         };
+    }
+
+    /** Returns whether the last put of {@code current} may be of release 0.3.0, which stored version 10 and an update as version 11. */
+    boolean hasInexactVersion(DocumentState current) {
+        AttributeState attributes = current.attributes();
+        return current.kind() == Kind.LIVE
+                && (attributes == null ? current.seqNo() : attributes.contentSeqNo()) < separateVersionsSeqNo
+                && catalog.supports(ClusterVersion.V0_5);
     }
 
     /**

@@ -30,6 +30,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A database's ordered feed, whose connector rewinds, beside unversioned writes. */
 class FeedReplayTest {
@@ -178,6 +181,45 @@ class FeedReplayTest {
         assertThat(home.write(feed)).map(WriteResult::getHttpStatus).containsExactly(200, 200, 200);
         assertThat(home.write(feed)).map(WriteResult::getHttpStatus).containsExactly(409, 409, 409);
         assertThat(home.getLastSource()).isEqualTo("{'state':'sold','location':null}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'doc':{'state':'sold','location':{'lat':3}}}",
+                "{'doc':{'location.lat':3,'state':'sold'}}",
+                "{'script':'ctx._source.state = 1; ctx._source.location.lat = 3'}"
+            })
+    void confirmsNoUnversionedPartialPointWhoseReplayWouldDropAnotherField(String body) {
+        SimulatedHome home = createHome(1, AllowRecreate.FALSE, false);
+        home.write(createIndexWrite("a", "{'state':'open','location':{'lat':1,'lon':2}}"));
+
+        assertThat(home.write(createUpdate("a", body)).getFirst().toString())
+                .contains("cannot update only [lat] of the geo point [location] together with other fields");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'script':'ctx._source.f0 = 2; ctx._source.sale.buyer = 7'}      | {'sale':null}
+            {'script':'ctx._source.f0 = 2; ctx._source.sale.buyer = 7'}      | {'sale':[]}
+            {'script':'ctx._source.f0 = 2; ctx._source.location.lat = 3; ctx._source.location.lon = 4'} | {'location':null}
+            {'doc':{'f0':2,'location':{'lat':3,'lon':4}}}                    | {'location':'5,6'}
+            """)
+    void convergesInAnUnversionedReplayAfterAClearedObject(String body, String lastPatch) {
+        SimulatedHome home = createHome(1, AllowRecreate.FALSE, false);
+        home.write(createIndexWrite("a", "{'f0':0,'sale':{},'location':{'lat':1,'lon':2}}"));
+        WriteOperation[] feed = {
+            createUpdate("a", "{'doc':{'f0':1}}"),
+            createUpdate("a", "{'doc':{'location':{'lat':9}}}"),
+            createUpdate("a", body),
+            createUpdate("a", "{'doc':" + lastPatch + "}")
+        };
+        assertThat(home.write(feed)).map(WriteResult::getHttpStatus).containsOnly(200);
+        String expectedSource = home.getLastSource();
+
+        home.write(feed);
+
+        assertThat(home.getLastSource()).isEqualTo(expectedSource);
     }
 
     @Property(tries = 24)

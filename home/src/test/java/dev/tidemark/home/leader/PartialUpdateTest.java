@@ -176,20 +176,31 @@ class PartialUpdateTest {
         assertThat(home.getLastSource()).isEqualTo("{'parcel':5,'parcel.unit':'kg'}");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{'doc':{'order':null,'price':1}}", "{'script':'ctx._source.order = null'}"})
+    void refusesARepeatedNullThatLeavesADottedKeyAndChangesNothingElse(String body) {
+        home.write(createIndexWrite("a", "{'price':1,'order':null,'order.buyer':'anna'}"));
+
+        assertThat(home.write(createUpdate("a", body)).toString()).contains("cannot clear the unmapped [order]");
+        assertThat(updateDocument("{'order':null,'order.buyer':null}")).isEqualTo(Outcome.UPDATED);
+        assertThat(updateDocument("{'order':null}")).isEqualTo(Outcome.NOOP);
+    }
+
     /** An expected failure: the dotted key is stored beside the null, and remains. Once it passes, keep only the inner assertion. */
     @Test
     void clearsAnUnmappedDottedKeyAgainInAReplay() {
         home.write(createIndexWrite("a", "{'order':{'buyer':null}}"));
         updateDocument("{'order.buyer':'anna'}");
-        updateDocument("{'order':null}");
-        assertThat(home.getLastSource()).isEqualTo("{'order':null}");
+        updateDocument("{'order':null,'price':2}");
+        assertThat(home.getLastSource()).isEqualTo("{'order':null,'price':2}");
 
-        updateDocument("{'order.buyer':'anna'}");
-        updateDocument("{'order':null}");
+        updateDocument("{'order.buyer':'anna','price':1}");
+        updateDocument("{'order':null,'price':2}");
 
         String source = home.getLastSource();
-        assertThat(source).isEqualTo("{'order':null,'order.buyer':'anna'}");
-        assertThatThrownBy(() -> assertThat(source).isEqualTo("{'order':null}")).isInstanceOf(AssertionError.class);
+        assertThat(source).isEqualTo("{'order':null,'price':2,'order.buyer':'anna'}");
+        assertThatThrownBy(() -> assertThat(source).isEqualTo("{'order':null,'price':2}"))
+                .isInstanceOf(AssertionError.class);
     }
 
     private Outcome updateDocument(String patch) {

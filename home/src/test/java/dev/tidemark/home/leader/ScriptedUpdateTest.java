@@ -60,6 +60,8 @@ class ScriptedUpdateTest {
             {'price':1e-999999999}    | ctx._source.price += 1; ctx._source.price = 2 | {'price':2}
             {}                        | ctx._source.views = 1; ctx._source.views++    | {'views':2}
             {'shop':{'a':1,'b':1}}    | ctx._source.shop.b++                          | {'shop':{'a':1,'b':2}}
+            {}                        | ctx._source.a.b.c = 2                         | {'a':{'b':{'c':2}}}
+            {'a':[]}                  | ctx._source.a.b = params.shop                 | {'a':{'b':{'b':2}}}
             {'shop.b':1}              | ctx._source['shop.b']++                       | {'shop.b':2}
             {'shop':{'a':1},'c':1}    | ctx._source.shop = params.shop                | {'shop':{'b':2},'c':1}
             {'u':{'a':1},'u.c':1}     | ctx._source.u = params.shop                   | {'u':{'b':2},'u.c':1}
@@ -93,7 +95,9 @@ class ScriptedUpdateTest {
             {'views':null}                 | ctx._source.views++                  | [views]: its value is not a number
             {'views':[1]}                  | ctx._source.views++                  | [views]: its value is not a number
             {'a':[{'b':1}]}                | ctx._source.a.b = 2                  | [a.b]: [a] is not an object
-            {}                             | ctx._source.a.b = 2                  | [a.b]: [a] is missing
+            {'a':1}                        | ctx._source.a.b = 2                  | [a.b]: [a] is not an object
+            {'a.b':[{'c':1,'d':1}]}        | ctx._source.a.b.c = 2                | [a.b.c]: [a] is missing
+            {}                             | ctx._source.a.b++                    | [a.b]: [a] is missing
             {'views':1}                    | ctx._source.views += params.text     | [params.text] of field [views] is not a number
             {'views':1}                    | ctx._source.views += params.other    | [params] has no [other]
             {'views':1}                    | ctx._source.views = 'many'           | failed to parse field [views]
@@ -266,6 +270,16 @@ class ScriptedUpdateTest {
         }
 
         assertThat(errors).hasSize(1).doesNotContainNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "{'bids.limit':7}", "{'bids':null,'bids.limit':7}"})
+    void revealsNoHiddenKeyByRefusingANullAtItsPrefix(String source) {
+        home.write(createIndexWrite("a", source));
+
+        assertThat(writeAs(Access.WRITE, createUpdate("a", "{'doc':{'bids':null}}"))
+                        .getHttpStatus())
+                .isEqualTo(200);
     }
 
     @Test

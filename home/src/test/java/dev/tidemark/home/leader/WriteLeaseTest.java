@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WriteLeaseTest implements HomeClient, WriteAuthorization {
     private static final WriteOperation OPEN = Writes.createIndexWrite("a", "{'state':'open'}");
     private static final WriteOperation SOLD = Writes.createIndexWrite("a", "{'state':'sold'}");
+    private static final WriteOperation INCREMENT = Writes.createUpdate("a", "{'script':'ctx._source.views++'}");
     private static final WriteOperation DELETE =
             new WriteOperation(WriteOperation.Type.DELETE, Writes.INDEX_NAME, "a", new byte[0], null);
 
@@ -98,11 +99,55 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         assertThat(overtakeAbandonedWrite(Duration.ofMillis(150))).isEqualTo("{'state':'sold'}");
     }
 
-    /** An expected failure: the lease is still valid. Once it passes, keep only the inner assertion. */
     @Test
     void replacesNoWriteWithinItsLease() {
-        String source = overtakeAbandonedWrite(Duration.ofMillis(50));
+        assertThat(overtakeAbandonedWrite(Duration.ofMillis(50))).isEqualTo("{'state':'sold'}");
+    }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{'doc':{'state':'open'}}", "{'script':'ctx._source.views++; ctx._source.state = 1'}"})
+    void replacesNoWriteAfterItsOwnIncrement(String body) {
+        writeDelay = Duration.ofMillis(50);
+        var _ = sendWrites(false, INCREMENT, Writes.createUpdate("a", body));
+        gatewayFailed = true;
+
+        home.write(Writes.createUpdate("a", "{'doc':{'state':'sold'}}"));
+        home.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(home.getLastSource()).isEqualTo("{'views':1,'state':'sold'}");
+    }
+
+    @Test
+    void savesADistantUpdateWhileItsDocumentIsIncremented() {
+        oneWayDelay = Duration.ofMillis(125);
+        home.simulation.runFor(Duration.ofSeconds(3));
+        var response = sendWrites(false, Writes.createUpdate("a", "{'doc':{'state':'sold'}}"));
+
+        for (int round = 0; round < 16; round++) {
+            var increment = home.send(new WriteRequest(List.of(INCREMENT)));
+            home.simulation.runFor(Duration.ofMillis(50));
+            assertThat(increment).isDone();
+        }
+
+        assertThat(response).isDone();
+        assertThat(home.getLastSource()).isEqualTo("{'views':16,'state':'sold'}");
+    }
+
+    /** An expected failure: a request waits for only one write. Once it passes, keep only the inner assertion. */
+    @Test
+    void replacesNoWriteAfterWaitingForAnotherWrite() {
+        oneWayDelay = Duration.ofMillis(125);
+        home.simulation.runFor(Duration.ofSeconds(3));
+        var _ = sendWrites(false, OPEN);
+        home.write(INCREMENT);
+        home.simulation.runFor(Duration.ofMillis(320));
+        gatewayFailed = true;
+        assertThat(listDocumentRecords()).hasSize(2);
+
+        home.write(SOLD);
+        home.simulation.runFor(Duration.ofSeconds(20));
+
+        String source = home.getLastSource();
         assertThatThrownBy(() -> assertThat(source).isEqualTo("{'state':'sold'}"))
                 .isInstanceOf(AssertionError.class);
     }
@@ -212,13 +257,21 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
     void needsNoRenewalForACounterOrAfterItsOwnDelete() {
         oneWayDelay = Duration.ofMillis(125);
         home.simulation.runFor(Duration.ofSeconds(3));
-        WriteOperation increment = Writes.createUpdate("a", "{'script':'ctx._source.views++'}");
-        var response = sendWrites(false, increment, DELETE, OPEN);
+        var counterResponse = sendWrites(false, INCREMENT, INCREMENT);
+        WriteOperation put = Writes.createIndexWrite("b", "{}");
+        WriteOperation delete =
+                new WriteOperation(WriteOperation.Type.DELETE, Writes.INDEX_NAME, "b", new byte[0], null);
+        var editResponse = sendWrites(false, put, put, delete, put);
         gatewayFailed = true;
 
-        home.write(increment);
+        home.write(INCREMENT);
 
-        assertThat(home.awaitResponse(response)).map(WriteResult::getHttpStatus).containsExactly(200, 200, 201);
+        assertThat(home.awaitResponse(counterResponse))
+                .map(WriteResult::getHttpStatus)
+                .containsExactly(200, 200);
+        assertThat(home.awaitResponse(editResponse))
+                .map(WriteResult::getHttpStatus)
+                .containsExactly(201, 200, 200, 201);
     }
 
     @Test

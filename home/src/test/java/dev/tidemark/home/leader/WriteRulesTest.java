@@ -216,6 +216,36 @@ class WriteRulesTest {
                 .containsExactly(200, 410, 404, 201, 201, 409);
     }
 
+    @Test
+    void acceptsTheNextExternalVersionAfterOneUpdateOfAnEarlierRelease() {
+        SimulatedHome home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
+        home.createIndex(INDEX_NAME, "{}");
+        WriteCondition tenth = new WriteCondition(VersionType.EXTERNAL, 10L, null, null);
+        WriteCondition eleventh = new WriteCondition(VersionType.EXTERNAL, 11L, null, null);
+        for (String id : List.of("indexed", "updated", "viewed")) {
+            home.write(
+                    withCondition(createIndexWrite(id, "{'views':0}"), tenth), createUpdate(id, "{'doc':{'views':1}}"));
+        }
+        upgradeCluster(home, ClusterVersion.LATEST);
+        WriteOperation put = withCondition(createIndexWrite("indexed", "{'views':2}"), eleventh);
+        WriteOperation update = withCondition(createUpdate("updated", "{'script':'ctx._source.views++'}"), eleventh);
+        WriteOperation retry = withCondition(createIndexWrite("indexed", "{'views':1}"), eleventh);
+
+        assertThat(home.write(retry, put, put, update))
+                .map(result -> result.getHttpStatus() + " " + result.version())
+                .containsExactly("409 0", "200 12", "409 0", "409 0");
+        assertThat(home.write(
+                        createUpdate("indexed", "{'doc':{'views':3}}"),
+                        withCondition(createDelete("indexed"), eleventh),
+                        createUpdate("viewed", "{'doc':{'views':2}}"),
+                        createUpdate("viewed", "{'doc':{'views':3}}"),
+                        withCondition(createIndexWrite("viewed", "{}"), eleventh),
+                        withCondition(createDelete("viewed"), tenth),
+                        withCondition(createDelete("viewed"), eleventh)))
+                .map(WriteResult::getHttpStatus)
+                .containsExactly(200, 409, 200, 200, 409, 409, 200);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesAReplayedUpsertAfterAVersionedDeleteOfTheLastRelease(boolean createdByEarlierRelease) {

@@ -298,7 +298,11 @@ class DottedPathResolverTest {
 
     private static SourceMerger.Merged mergeSource(String source, String patch, BooleanSupplier skipsClearCheck) {
         return SourceMerger.mergeSource(
-                source.getBytes(UTF_8), patch.getBytes(UTF_8), ROOT_PATH, Integer.MAX_VALUE, skipsClearCheck);
+                source.getBytes(UTF_8),
+                patch.getBytes(UTF_8),
+                ROOT_PATH,
+                Integer.MAX_VALUE,
+                UnmappedPrefixes.Policy.ofVisibleMembers(skipsClearCheck));
     }
 
     private static Schema createSchema(String properties) {

@@ -37,7 +37,11 @@ class SourceMergerTest {
             """)
     void keepsLiteralsAndOrder(String source, String patch, String expected, boolean changed) {
         SourceMerger.Merged merged = SourceMerger.mergeSource(
-                source.getBytes(UTF_8), patch.getBytes(UTF_8), MappedPath.UNMAPPED, Integer.MAX_VALUE, () -> false);
+                source.getBytes(UTF_8),
+                patch.getBytes(UTF_8),
+                MappedPath.UNMAPPED,
+                Integer.MAX_VALUE,
+                UnmappedPrefixes.Policy.ofVisibleMembers(() -> false));
 
         assertThat(new String(merged.source(), UTF_8)).isEqualTo(expected);
         assertThat(merged.changed()).isEqualTo(changed);
@@ -55,7 +59,7 @@ class SourceMergerTest {
                 (indented ? patch.toPrettyString() : patch.toString()).getBytes(UTF_8),
                 MappedPath.UNMAPPED,
                 Integer.MAX_VALUE,
-                () -> false);
+                UnmappedPrefixes.Policy.ofVisibleMembers(() -> false));
 
         assertThat(Json.MAPPER.readTree(merged.source())).hasToString(expected.toString());
         assertThat(merged.changed()).isEqualTo(!expected.equals(source));

@@ -58,7 +58,6 @@ class UpdateShortcutTest {
     private static final Set<String> FIELD_NAMES =
             LEAF_PATHS.stream().flatMap(path -> Stream.of(path, path + ".m")).collect(Collectors.toSet());
 
-    /** An expected failure: a stored null stays beside a later dotted key. Once it passes, expect no violation. */
     private static final String REPEATED_NULL_RULE = "a repeated null clears every unmapped value below it";
 
     /** The first example of each violated rule. */
@@ -76,7 +75,7 @@ class UpdateShortcutTest {
             }
         }
 
-        assertThat(violations).containsOnlyKeys(REPEATED_NULL_RULE);
+        assertThat(violations).isEmpty();
         assertThat(coverage)
                 .containsAll(listFieldClasses(FieldMapping.class))
                 .containsAll(List.of(NumericType.values()))

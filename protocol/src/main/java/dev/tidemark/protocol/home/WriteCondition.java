@@ -79,6 +79,11 @@ public record WriteCondition(
                 true);
     }
 
+    /** Returns whether a delayed or repeated write fails instead of replacing a later one. */
+    public boolean ordersWrite() {
+        return version != null || ifSeqNo != null || ifMaxSeqNo != null;
+    }
+
     /** Returns whether the write is a row of an export, or its merge with home's document. Only such a write passes the write hold. */
     public boolean isFromLoad() {
         return allowRecreate && ifMaxSeqNo != null;

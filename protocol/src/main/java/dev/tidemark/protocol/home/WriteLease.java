@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param epochId the leader to which {@code seqNo} and {@code deadlineNanos} refer
  * @param seqNo a position that the sender knew when it made the statement
- * @param deadlineNanos until then, the requests may replace writes after {@code seqNo}, but the first such delete needs a later lease
+ * @param deadlineNanos until then, the requests may change documents written after {@code seqNo}, but replacing the first such write
+ *     needs a later lease
  */
 public record WriteLease(long epochId, long seqNo, long deadlineNanos) {
     /** For this long after {@code deadlineNanos}, the requests may still change documents that have had no write after {@code seqNo}. */
