@@ -1,17 +1,28 @@
 # 1290. The status of an update reveals the size and presence of hidden values
 
-**Found by** reading, during the fix of [922](922-script-error-reveals-hidden-number.md).
+**Found by** reading, during the fix of [922](922-script-error-reveals-hidden-number.md). **Open for hidden values above about a quarter of the limit on a document.**
 
-**How it shows.** A `write` key pads a document with an update, and bisects the length at which that gets 400. This yields the total length of the hidden values. If the refused update also overwrites a hidden key, it yields whether that key exists, and the length of its value, but none of its content. The limits on tokens and nested objects do the same.
-Two refusals also tell that a hidden key exists: that of half a geo point, and that of a null beside a longer dotted key.
+**How it showed.** A `write` key padded a document with an update, and bisected the length at which that got 400. This yielded the total length of the hidden values. If the refused update also overwrote a hidden key, it yielded whether that key exists, and the length of its value.
+Two refusals also told that a hidden key exists: that of half a geo point, and that of a null beside a longer dotted key. Increments moved the unindexed digits of a hidden number into the index.
 
 **Cause.** A merged source must be valid as a whole, because every replica indexes it whole.
 
-**Why the size seems to have no fix.** Any bound on the stored size makes some update fail, and the key can reach that bound with padding of a known length. Counting only the visible members does not help, because the key can put its padding at a hidden path.
-Rounding the hidden length does not either, because the padding finds the step. What remains is to refuse every update of a `write` key on such an index, or to have no bound, which lets one key end every node. No second reader has checked this argument yet.
+**Fix.** An update of a key below `admin` cannot reach the limit. `RestrictedUpdateLimits` gives the visible members half of it, and the concealed paths that the definition names a quarter, in equal shares. Those paths are finite, and a new value replaces the old one, so
+the request alone decides. White space would be padding that neither share counts, so it is removed. A part of a hidden point gets 403, whatever is stored. The check of a null ignores hidden keys. An increment of a hidden field needs an integer type and an integer operand.
+The limits on tokens and nested objects are unchanged: they count only what is indexed, and so open to searches.
 
-**Open.** The two refusals that depend on presence could be made independent of the document. That was not tried, because the size already tells the same.
+**Wrong guess.** The first argument said that no fix exists, because the key can put its padding at a hidden path. A second reader refuted it: the request alone shows that.
 
-**Test.** `ScriptedUpdateTest.hasOneStatusWhateverTheSizeOfAHiddenValue`, which is expected to fail.
+**Rejected.**
 
-**Second reading** of the argument that no fix is possible, by an independent model. Refuted. Refuse an update of a key below `admin` if it supplies a concealed value, which `suppliesConcealedValue` decides without the document. Apply the limits of its other updates to the visible members only. The hidden part then grows only by a put or by `admin`, so a document stays within about twice each limit. The two refusals that tell presence are also left to try. For a `half_float`, a `scaled_float` or a fraction in an `integer`, increments also reveal the digits that the index does not have; no test shows that.
+- Refusing every update that supplies a concealed value. A feed of upserts would need `admin`, and could then read the values.
+- Applying the whole limit to the visible members only. A document could reach twice the limit, and `load` would refuse its exported row.
+- Refusing every null at a path that may have a hidden key below it. Under `*.secret`, that is every unmapped null.
+
+**Cost.** Such a key gets 403 for an update of an unnamed hidden path or above its share, and for a fractional increment of a hidden field. It gets 400 for an update of a document with over half the limit in visible fields. A null keeps a hidden dotted key below an unmapped path ([288](288-update-keeps-other-spelling.md#unmapped-paths)).
+Each of its updates is split and matched against the patterns once more; not measured.
+
+**What remains.** If an index operation or `admin` has stored over about a quarter of the limit (256 KiB by default) in hidden values and white space, padding still finds their length. Closing that would refuse such documents. The literal of a hidden, searchable number counts as visible,
+so its length shows. An increment across zero shows whether a hidden integer field has a fraction.
+
+**Tests.** `ScriptedUpdateTest`: `hasOneStatusWhateverTheSizeOfAHiddenValue`, `judgesAnUpdateOfAHiddenFieldWithoutTheDocument` and `revealsNoHiddenKeyByRefusingANullAtItsPrefix`. `hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue` is expected to fail.

@@ -13,6 +13,9 @@ public final class SourceMappings {
     private static final Set<Class<?>> MULTI_VALUED_TYPES =
             Set.of(TextMapping.class, KeywordMapping.class, NumericMapping.class, GeoPointMapping.class);
 
+    private static final Set<NumericType> INTEGER_TYPES =
+            Set.of(NumericType.LONG, NumericType.INTEGER, NumericType.SHORT, NumericType.BYTE);
+
     private final Schema schema;
     private final boolean independentMembers;
     private final Set<String> lenientFieldNames;
@@ -66,6 +69,29 @@ public final class SourceMappings {
     /** Returns whether a scalar at {@code path} is hidden, and is no mapped number, whose exact value any search can read. */
     public boolean concealsPath(String path) {
         return hidesPath(path) && !(findMapping(path) instanceof NumericMapping number && number.isSearchable());
+    }
+
+    /** Returns whether {@code path} is mapped as a searchable integer, whose sum with another integer any search can predict. */
+    public boolean isSearchableInteger(String path) {
+        return findMapping(path) instanceof NumericMapping number
+                && number.isSearchable()
+                && !number.isScaled()
+                && INTEGER_TYPES.contains(number.getType());
+    }
+
+    /** Returns the paths of the mapped fields, of the members of their geo points, the {@code includes}, and the {@code excludes} without a wildcard. */
+    public Stream<String> streamNamedPaths() {
+        Stream<String> pointMembers = schema.getAllFields().stream()
+                .filter(GeoPointMapping.class::isInstance)
+                .flatMap(point -> GeoPoint.OBJECT_NOTATIONS.stream()
+                        .flatMap(List::stream)
+                        .map(key -> point.getName() + "." + key));
+        return Stream.of(
+                        schema.getAllFields().stream().map(FieldMapping::getName),
+                        pointMembers,
+                        schema.getSourceIncludes().stream(),
+                        schema.getSourceExcludes().stream().filter(pattern -> !pattern.contains("*")))
+                .flatMap(paths -> paths);
     }
 
     /** Returns whether the {@code excludes} of the mapping's {@code _source} may select a path below {@code path}. */

@@ -1,5 +1,7 @@
 package dev.tidemark.home.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidemark.core.ApiException;
 import dev.tidemark.home.write.JsonMembers.Member;
 import dev.tidemark.home.write.UpdateScript.Operator;
@@ -16,7 +18,7 @@ final class HiddenValueGuard {
     /** A patch beyond either limit counts as having a hidden path, so that the patterns take a bounded time. */
     private static final int MAX_PATH_COUNT = 1024;
 
-    private static final int MAX_PATH_LENGTH = 512;
+    static final int MAX_PATH_LENGTH = 512;
 
     private HiddenValueGuard() {}
 
@@ -82,26 +84,37 @@ final class HiddenValueGuard {
                                 value.isObject() ? path + "." + child.name() : path, child, filter, visitedPaths));
     }
 
-    /**
-     * Throws status 403 if {@code edit} is a script that reads a value which no search can read. Whether its sum overflows would compare
-     * that value with a chosen one. The check does not depend on the document.
-     */
-    static void checkScript(SourceEdit edit, IndexRules index) {
-        if (!index.hidesFields() || !(edit instanceof UpdateScript script)) {
-            return;
+    /** Throws status 403 if the status of {@code edit} could depend on a value that no search can read. The check does not depend on the document. */
+    static void checkRestrictedEdit(SourceEdit edit, IndexRules index) {
+        if (edit instanceof UpdateScript script) {
+            script.statements().forEach(statement -> checkStatement(statement, index));
         }
-        for (UpdateScript.Statement statement : script.statements()) {
-            List<String> parentKeys =
-                    statement.keys().subList(0, statement.keys().size() - 1);
-            boolean readsValue = statement.operator() != Operator.ASSIGN
-                    || (!parentKeys.isEmpty() && index.hidesPath(String.join(".", parentKeys)));
-            if (readsValue && index.concealsPath(statement.getFieldName())) {
+        edit.listPatches().forEach(index.getRestrictedLimits()::checkSuppliedValues);
+        for (String path : index.findPartialPoints(edit).listPaths()) {
+            if (index.hidesPath(path)) {
                 throw new ApiException(
                         403,
                         "security_exception",
-                        "a script that reads the hidden field [" + statement.getFieldName()
-                                + "] needs an API key with the role [admin], unless that field is mapped as a searchable number");
+                        "an update of a part of the hidden geo point [" + path
+                                + "] needs an API key with the role [admin]; send the whole point");
             }
+        }
+    }
+
+    /** Whether a sum overflows compares the stored value with a chosen one. A sum with a fraction moves its unindexed digits into the index. */
+    private static void checkStatement(UpdateScript.Statement statement, IndexRules index) {
+        String path = statement.getFieldName();
+        List<String> parentKeys = statement.keys().subList(0, statement.keys().size() - 1);
+        boolean revealsValue = statement.operator() == Operator.ASSIGN
+                ? !parentKeys.isEmpty() && index.hidesPath(String.join(".", parentKeys)) && index.concealsPath(path)
+                : index.hidesPath(path)
+                        && !(index.isReadableInteger(path) && UpdateScript.isInteger(new String(statement.operand(), UTF_8)));
+        if (revealsValue) {
+            throw new ApiException(
+                    403,
+                    "security_exception",
+                    "a script that reads the hidden field [" + path
+                            + "] needs an API key with the role [admin], unless it adds an integer to a searchable field of an integer type");
         }
     }
 

@@ -47,6 +47,7 @@ final class IndexRules {
     private final long maxDocumentBytes;
     private final int maxNestingDepth;
     private final boolean hidesFields;
+    private final @Nullable RestrictedUpdateLimits restrictedLimits;
     private final boolean hasIndependentMembers;
 
     IndexRules(IndexMetadata index, Settings settings) {
@@ -73,6 +74,7 @@ final class IndexRules {
 
         maxNestingDepth = settings.get(CoreSettings.MAX_NESTING_DEPTH);
         hidesFields = SourceErrorRedaction.isRequired(index);
+        restrictedLimits = hidesFields ? new RestrictedUpdateLimits(rootPath.getGenerations(), maxDocumentBytes) : null;
     }
 
     long getIndexId() {
@@ -112,18 +114,39 @@ final class IndexRules {
                 source, patch, rootPath, maxMemberCount, UnmappedPrefixes.Policy.ofVisibleMembers(() -> true));
     }
 
-    /** Returns the result of {@code edit}, which is that of the body {@code updateBody}. See {@link SourceEdit#applyTo}. */
-    SourceMerger.Merged applyEdit(SourceEdit edit, byte[] updateBody, byte[] source, SourceChecks checks) {
+    /**
+     * Returns the result of {@code edit}, which is that of the body {@code updateBody}. See {@link SourceEdit#applyTo}.
+     *
+     * @param restricted whether the {@link RestrictedUpdateLimits} apply
+     */
+    SourceMerger.Merged applyEdit(
+            SourceEdit edit, byte[] updateBody, boolean restricted, byte[] source, SourceChecks checks) {
+        long suppliedBytes = restricted
+                ? edit.listPatches().stream().mapToLong(patch -> patch.length).sum()
+                : 0;
         return checks.runEdit(
-                new SourceChecks.EditKey(rules, ByteBuffer.wrap(updateBody), ByteBuffer.wrap(source)),
-                edit.countRepeatedBytes(source.length) > MAX_QUICK_REPEATED_BYTES,
+                new SourceChecks.EditKey(rules, ByteBuffer.wrap(updateBody), restricted, ByteBuffer.wrap(source)),
+                edit.countRepeatedBytes(source.length) > MAX_QUICK_REPEATED_BYTES
+                        || (restricted && getRestrictedLimits().mayExceedVisibleLimit(source.length + suppliedBytes)),
                 maxMemberCount -> {
+                    // A script also fails if the result of an earlier statement is too long.
+                    if (restricted && edit instanceof UpdateScript) {
+                        getRestrictedLimits().checkVisibleLength(source, suppliedBytes);
+                    }
                     SourceMerger.Merged merged = edit.applyTo(source, this, maxMemberCount);
+                    if (restricted) {
+                        getRestrictedLimits().checkVisibleLength(merged.source(), 0);
+                    }
                     if (!merged.changed() || Arrays.equals(merged.source(), source)) {
                         checkRepeatedClear(edit, source, maxMemberCount);
                     }
                     return merged;
                 });
+    }
+
+    /** Requires {@link #hidesFields}. */
+    RestrictedUpdateLimits getRestrictedLimits() {
+        return Objects.requireNonNull(restrictedLimits);
     }
 
     /**
@@ -156,6 +179,12 @@ final class IndexRules {
     /** See {@link SourceMappings#concealsPath}. */
     boolean concealsPath(String path) {
         return hidesFields && rootPath.getGenerations().stream().anyMatch(generation -> generation.concealsPath(path));
+    }
+
+    /** Returns whether every generation returns {@code path}, or maps it as a searchable integer. */
+    boolean isReadableInteger(String path) {
+        return rootPath.getGenerations().stream()
+                .allMatch(generation -> !generation.hidesPath(path) || generation.isSearchableInteger(path));
     }
 
     boolean mayExcludeDescendant(String path) {

@@ -118,6 +118,17 @@ final class JsonMembers {
         return start + 1 < json.length && json[start] == '{' && json[start + 1] != 0;
     }
 
+    /** Returns {@code json} without the white space outside its strings. */
+    static byte[] removeWhitespace(byte[] json) {
+        ByteArrayBuilder output = new ByteArrayBuilder(json.length);
+        for (int start = skipWhitespace(json, 0); start < json.length; ) {
+            int end = json[start] == '"' ? JsonStrings.skipString(json, start) : start + 1;
+            output.write(json, start, end - start);
+            start = skipWhitespace(json, end);
+        }
+        return output.toByteArray();
+    }
+
     private static int skipSeparator(byte[] json, int offset) {
         int position = skipWhitespace(json, offset);
         return json[position] == ',' ? skipWhitespace(json, position + 1) : position;

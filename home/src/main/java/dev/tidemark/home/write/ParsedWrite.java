@@ -33,6 +33,10 @@ public final class ParsedWrite {
     private final IndexRules index;
     private final DocumentKey key;
     private final WriteCondition condition;
+
+    /** Whether the index hides fields from the client, so that the result must not depend on their values. */
+    private final boolean restricted;
+
     private final @Nullable UpdateBody update;
     private final SourceChecks checks;
     private final IndexingCost bodyCost;
@@ -41,13 +45,15 @@ public final class ParsedWrite {
         this.operation = operation;
         this.schema = schema;
         WriteParameters.checkId(operation.id(), schema.getMaxIdBytes());
-        update = operation.type() == WriteOperation.Type.UPDATE ? bodies.parseBody(operation.body()) : null;
+        UpdateBody body = operation.type() == WriteOperation.Type.UPDATE ? bodies.parseBody(operation.body()) : null;
         WriteCondition requestCondition = Objects.requireNonNullElse(operation.condition(), WriteCondition.NONE);
-        condition = update == null ? requestCondition : update.mergeCondition(requestCondition);
-        WriteParameters.checkCondition(operation.type(), condition, update != null && update.upsert() != null);
+        condition = body == null ? requestCondition : body.mergeCondition(requestCondition);
+        WriteParameters.checkCondition(operation.type(), condition, body != null && body.upsert() != null);
         index = schema.getIndexRules(operation.indexName());
-        if (update != null && operation.concealsHiddenValues()) {
-            HiddenValueGuard.checkScript(update.edit(), index);
+        restricted = operation.concealsHiddenValues() && index.hidesFields();
+        update = body != null && restricted ? body.removeWhitespace() : body;
+        if (update != null && restricted) {
+            HiddenValueGuard.checkRestrictedEdit(update.edit(), index);
         }
         if (update != null && update.attributeEdit() == null && !condition.ordersWrite()) {
             index.findPartialPoints(update.edit()).checkReplayable();
@@ -205,7 +211,7 @@ public final class ParsedWrite {
             }
             checkLostDelete(current);
             byte[] source = body.scriptedUpsert()
-                    ? index.applyEdit(body.edit(), operation.body(), body.upsert(), checks)
+                    ? index.applyEdit(body.edit(), operation.body(), restricted, body.upsert(), checks)
                             .source()
                     : body.upsert();
             IndexingCost cost = index.validateSource(key.id(), source, checks);
@@ -239,7 +245,7 @@ public final class ParsedWrite {
 
     private Resolution resolveFromSource(UpdateBody body, DocumentState current) {
         SourceMerger.Merged merged =
-                index.applyEdit(body.edit(), operation.body(), Objects.requireNonNull(current.source()), checks);
+                index.applyEdit(body.edit(), operation.body(), restricted, Objects.requireNonNull(current.source()), checks);
         if (!merged.changed() && detectsNoop(body)) {
             return createNoop(current);
         }
@@ -343,16 +349,12 @@ public final class ParsedWrite {
         return VersionRules.hasVersionsOfWrite(current, isDelete(), condition)
                 && (isDelete()
                         ? current.kind() == Kind.DELETED
-                        : mayCompareSource() && Arrays.equals(current.source(), operation.body()));
+                        : !restricted && Arrays.equals(current.source(), operation.body()));
     }
 
     private boolean putsNewSource(DocumentState current) {
         return operation.type() == WriteOperation.Type.INDEX
-                && !(mayCompareSource() && Arrays.equals(current.source(), operation.body()));
-    }
-
-    private boolean mayCompareSource() {
-        return !(operation.concealsHiddenValues() && index.hidesFields());
+                && (restricted || !Arrays.equals(current.source(), operation.body()));
     }
 
     private void checkSeqNo(DocumentState current) {

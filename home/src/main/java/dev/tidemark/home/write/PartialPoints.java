@@ -36,6 +36,10 @@ final class PartialPoints {
         });
     }
 
+    Set<String> listPaths() {
+        return keysByPointPath.keySet();
+    }
+
     private void addMember(MappedPath parent, Member member) {
         String name = member.name();
         MappedPath path = parent;

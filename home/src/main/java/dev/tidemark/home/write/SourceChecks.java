@@ -38,7 +38,7 @@ public final class SourceChecks {
             IndexRules.@Nullable Update update) {}
 
     /** All that the result of an edit depends on. */
-    record EditKey(List<IndexRules.SchemaRule> rules, ByteBuffer updateBody, ByteBuffer source) {}
+    record EditKey(List<IndexRules.SchemaRule> rules, ByteBuffer updateBody, boolean restricted, ByteBuffer source) {}
 
     private final Map<Key, Supplier<IndexingCost>> results = new HashMap<>();
     private final Map<EditKey, Supplier<SourceMerger.Merged>> editResults = new HashMap<>();

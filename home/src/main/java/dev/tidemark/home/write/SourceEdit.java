@@ -15,6 +15,11 @@ sealed interface SourceEdit permits SourceEdit.PartialDocument, UpdateScript {
     /** Returns a JSON object with the values that the request supplies, and with none that depends on the stored source. */
     byte[] buildSuppliedValues();
 
+    /** Returns the JSON objects that {@link #applyTo} merges. That of an increment has its operand. */
+    List<byte[]> listPatches();
+
+    SourceEdit removeWhitespace();
+
     /** Returns about how many bytes {@link #applyTo} merges after its first pass over a source. */
     long countRepeatedBytes(int sourceLength);
 
@@ -32,6 +37,16 @@ sealed interface SourceEdit permits SourceEdit.PartialDocument, UpdateScript {
         @Override
         public byte[] buildSuppliedValues() {
             return patch;
+        }
+
+        @Override
+        public List<byte[]> listPatches() {
+            return List.of(patch);
+        }
+
+        @Override
+        public SourceEdit removeWhitespace() {
+            return new PartialDocument(JsonMembers.removeWhitespace(patch));
         }
 
         @Override

@@ -76,6 +76,12 @@ record UpdateBody(
                 script, script.toAttributeEdit(), upsert, scriptedUpsert, detectNoop, ifSeqNo, ifPrimaryTerm);
     }
 
+    /** Returns this body with an edit that stores no white space. {@link #attributeEdit} stores none anyway. */
+    UpdateBody removeWhitespace() {
+        return new UpdateBody(
+                edit.removeWhitespace(), attributeEdit, upsert, scriptedUpsert, detectNoop, ifSeqNo, ifPrimaryTerm);
+    }
+
     /** Returns {@code condition}, which is that of the URL or the action line, with the condition of this body. */
     WriteCondition mergeCondition(WriteCondition condition) {
         if (ifSeqNo == null && ifPrimaryTerm == null) {

@@ -86,6 +86,21 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
     }
 
     @Override
+    public List<byte[]> listPatches() {
+        return statements.stream()
+                .map(statement -> statement.createPatch(statement.operand()))
+                .toList();
+    }
+
+    @Override
+    public SourceEdit removeWhitespace() {
+        return new UpdateScript(statements.stream()
+                .map(statement -> new Statement(
+                        statement.keys(), statement.operator(), JsonMembers.removeWhitespace(statement.operand())))
+                .toList());
+    }
+
+    @Override
     public long countRepeatedBytes(int sourceLength) {
         long byteCount = 0;
         long resultLength = sourceLength;
@@ -174,7 +189,7 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
         return result.toString();
     }
 
-    private static boolean isInteger(String number) {
+    static boolean isInteger(String number) {
         return number.indexOf('.') < 0 && number.indexOf('e') < 0 && number.indexOf('E') < 0;
     }
 

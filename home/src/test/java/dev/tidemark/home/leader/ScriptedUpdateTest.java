@@ -9,8 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.Json;
-import dev.tidemark.core.config.CoreSettings;
-import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.protocol.access.Access;
@@ -33,17 +31,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScriptedUpdateTest {
     private static final String PARAMETERS = "{'n':5,'cent':0.01,'text':'7','shop':{'b':2},'a b':[1]}";
 
-    private final SimulatedHome home = new SimulatedHome(1, Map.of());
+    private static final int MAX_DOCUMENT_BYTES = 16 << 10;
+
+    private final SimulatedHome home = new SimulatedHome(1, Map.of("limits.max_document_bytes", "16kb"));
 
     @BeforeEach
     void createIndex() {
         home.createIndex(INDEX_NAME, """
-                {'mappings':{'_source':{'excludes':['cost','bids.limit','secret']},'properties':{
+                {'mappings':{'_source':{'excludes':['cost','bids.limit','secret','home','margin']},'properties':{
                   'views':{'type':'long'},'price':{'type':'float'},'state':{'type':'keyword'},'point':{'type':'geo_point'},
                   'stock':{'type':'byte','ignore_malformed':true},
                   'offer':{'type':'nested','properties':{'stock':{'type':'byte','ignore_malformed':true}}},
                   'likes':{'type':'long','copy_to':'stock'},'shop.point':{'type':'geo_point','ignore_malformed':true},
                   'code':{'type':'keyword','fields':{'number':{'type':'byte','ignore_malformed':true}}},
+                  'home':{'type':'geo_point'},'margin':{'type':'scaled_float','scaling_factor':10},
                   'cost':{'type':'long','fields':{'small':{'type':'short'}}}}}}""");
     }
 
@@ -238,19 +239,75 @@ class ScriptedUpdateTest {
         assertThat(writeAs(role, writeFactory.apply(guess)).getHttpStatus()).isEqualTo(expectedStatus);
     }
 
+    /** The longest padding that a document without hidden values accepts is the longest for every other. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'doc':{'padding':'%s'}}",
+                "{'doc':{'shop':{'padding':'%s'}}}",
+                "{'doc':{'secret':'%s'}}",
+                "{'doc':{'bids':[{'limit':'%s'}]}}",
+                "{'script':{'source':'ctx._source.a = params.a; ctx._source.b = params.a; ctx._source.a = 1; ctx._source.b = 1','params':{'a':'%s'}}}"
+            })
+    void hasOneStatusWhateverTheSizeOfAHiddenValue(String bodyFormat) {
+        int acceptedLength = 0;
+        for (int step = MAX_DOCUMENT_BYTES / 2; step > 0; step /= 2) {
+            if (padDocument("{'shop':{}}", bodyFormat, acceptedLength + step) == 200) {
+                acceptedLength += step;
+            }
+        }
+
+        assertThat(acceptedLength).isGreaterThan(MAX_DOCUMENT_BYTES / 64);
+        for (String source : List.of(
+                "{'secret':1, 'shop':{}}", "{'shop':{}, 'secret':{'a':'" + "x".repeat(MAX_DOCUMENT_BYTES / 5) + "'}}")) {
+            assertThat(padDocument(source, bodyFormat, acceptedLength)).isEqualTo(200);
+            assertThat(padDocument(source, bodyFormat, acceptedLength + 1)).isIn(400, 403);
+        }
+    }
+
     /** An expected failure: the limit on a document applies to its hidden values too. Once it passes, keep only the inner assertion. */
     @Test
-    void hasOneStatusWhateverTheSizeOfAHiddenValue() {
-        int maxBytes = Math.toIntExact(Settings.DEFAULTS.get(CoreSettings.MAX_DOCUMENT_BYTES));
+    void hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue() {
         Set<Integer> statuses = new HashSet<>();
-        for (int length : List.of(1, 100)) {
-            home.write(createIndexWrite("a", "{'secret':'" + "x".repeat(length) + "'}"));
-            WriteResult result =
-                    writeAs(Access.WRITE, createUpdate("a", "{'doc':{'padding':'" + "x".repeat(maxBytes - 50) + "'}}"));
-            statuses.add(result.getHttpStatus());
+        for (int length : List.of(1, 3 * MAX_DOCUMENT_BYTES / 4)) {
+            String source = "{'secret':'" + "x".repeat(length) + "'}";
+            statuses.add(padDocument(source, "{'doc':{'padding':'%s'}}", MAX_DOCUMENT_BYTES / 3));
         }
 
         assertThatThrownBy(() -> assertThat(statuses).hasSize(1)).isInstanceOf(AssertionError.class);
+    }
+
+    private int padDocument(String source, String bodyFormat, int paddingLength) {
+        home.write(createIndexWrite("a", source));
+        return writeAs(Access.WRITE, createUpdate("a", bodyFormat.formatted("x".repeat(paddingLength))))
+                .getHttpStatus();
+    }
+
+    @Test
+    void storesNoWhitespaceOfAKeyThatMayNotSeeHiddenFields() {
+        home.write(createIndexWrite("a", "{}"));
+
+        writeAs(Access.WRITE, createUpdate("a", "{'doc':{'tags' : [ 'a b' , { } ]}}"));
+
+        assertThat(home.getLastSource()).isEqualTo("{'tags':['a b',{}]}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'doc':{'secret':'anna','home':{'lat':3,'lon':4}},'doc_as_upsert':true} | 200
+            {'doc':{'secret':{'anyKey':1}}}                                         | 403
+            {'doc':{'home':{'lat':3}}}                                              | 403
+            {'doc':{'home':{}}}                                                     | 403
+            {'script':'ctx._source.cost -= 1'}                                      | 200
+            {'script':'ctx._source.cost += 0.01'}                                   | 403
+            {'script':'ctx._source.margin += 1'}                                    | 403
+            """)
+    void judgesAnUpdateOfAHiddenFieldWithoutTheDocument(String body, int expectedStatus) {
+        for (String point : List.of("{'lat':1,'lon':2}", "'1,2'", "null")) {
+            home.write(createIndexWrite("a", "{'cost':1.5,'margin':0.125,'home':" + point + "}"));
+
+            assertThat(writeAs(Access.WRITE, createUpdate("a", body)).getHttpStatus()).isEqualTo(expectedStatus);
+        }
     }
 
     @ParameterizedTest
