@@ -29,10 +29,11 @@ final class AccessControl {
     private static final AsciiString FETCH_DESTINATION = AsciiString.cached("sec-fetch-dest");
 
     /** A file stays truncated for longer than any copy if an edit has removed its last line. Its revocations must still apply. */
-    static final int MAX_TRUNCATED_RELOAD_COUNT = 15;
+    static final int MAX_TRUNCATED_RELOAD_COUNT = 30;
 
     private final @Nullable Path keyFile;
     private volatile @Nullable ApiKeys keys;
+    private @Nullable ApiKeys lastReadKeys;
     private String lastReloadError = "";
     private int truncatedReloadCount;
 
@@ -46,6 +47,8 @@ final class AccessControl {
     synchronized void reloadKeys() {
         try {
             ApiKeys newKeys = keyFile == null ? null : ApiKeys.rereadFile(keyFile);
+            ApiKeys previousKeys = lastReadKeys;
+            lastReadKeys = newKeys;
             if (newKeys == null || !newKeys.isTruncated()) {
                 truncatedReloadCount = 0;
             } else if (truncatedReloadCount < MAX_TRUNCATED_RELOAD_COUNT) {
@@ -54,7 +57,12 @@ final class AccessControl {
                         keyFile + " lacks its last comment line, as during a copy; it applies after "
                                 + MAX_TRUNCATED_RELOAD_COUNT + " further reloads");
             }
-            keys = newKeys;
+            // Nothing in a file of release 0.4.0 shows that it is whole, so it applies once two reloads agree.
+            if (newKeys == null
+                    || newKeys.hasLastLine()
+                    || (previousKeys != null && newKeys.hasSameLines(previousKeys))) {
+                keys = newKeys;
+            }
             lastReloadError = "";
         } catch (IllegalArgumentException | UncheckedIOException e) {
             String error = String.valueOf(e.getMessage());

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer implements AutoCloseable {
     private static final int MAX_HEADER_BYTES = 16 * 1024;
 
-    private static final long KEY_RELOAD_INTERVAL_SECONDS = 2;
+    private static final long KEY_RELOAD_INTERVAL_SECONDS = 1;
 
     private static final Duration IDLE_CLOSE_DELAY = Duration.ofSeconds(1);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +34,7 @@ class KeyReloadTest {
 
         Files.writeString(keyFile, "# no keys\n");
         accessControl.reloadKeys();
+        accessControl.reloadKeys();
         assertThatThrownBy(() -> accessControl.authenticateRequest(request))
                 .isInstanceOfSatisfying(
                         ApiException.class,
@@ -43,8 +45,7 @@ class KeyReloadTest {
     void keepsTheKeysWhileACopyPausesAtTheEndOfALine(@TempDir Path directory) throws IOException {
         Path keyFile = directory.resolve("api-keys.txt");
         String text = ApiKeys.formatFile(
-                keyFile,
-                ApiKeys.formatLine("feed", Access.WRITE, "other") + ApiKeys.formatLine("shop", Access.READ, "key"));
+                "", ApiKeys.formatLine("feed", Access.WRITE, "other") + ApiKeys.formatLine("shop", Access.READ, "key"));
         AccessControl accessControl = new AccessControl(Files.writeString(keyFile, text));
 
         try (Writer copy = Files.newBufferedWriter(keyFile)) {
@@ -62,7 +63,25 @@ class KeyReloadTest {
                 .hasMessageContaining("unknown API key");
     }
 
-    /** An expected failure: a partial copy revokes the keys of the missing lines. Once it passes, keep only the inner assertion. */
+    @Test
+    void appliesAFileWithoutCommentLinesOnceTwoReloadsAgree(@TempDir Path directory) throws IOException {
+        String firstLine = ApiKeys.formatLine("feed", Access.WRITE, "other");
+        String text = firstLine + ApiKeys.formatLine("shop", Access.READ, "key");
+        Path keyFile = Files.writeString(directory.resolve("api-keys.txt"), text);
+        AccessControl accessControl = new AccessControl(keyFile);
+
+        for (String content : List.of(firstLine, text, firstLine)) {
+            Files.writeString(keyFile, content);
+            accessControl.reloadKeys();
+            assertThat(accessControl.authenticateRequest(createRequest())).isEqualTo(Access.READ);
+        }
+        accessControl.reloadKeys();
+
+        assertThatThrownBy(() -> accessControl.authenticateRequest(createRequest()))
+                .hasMessageContaining("unknown API key");
+    }
+
+    /** An expected failure: a copy that pauses for two reloads revokes the keys of the missing lines. Once it passes, keep only the inner assertion. */
     @Test
     void keepsTheKeysWhileACopyOfAFileWithoutCommentLinesPauses(@TempDir Path directory) throws IOException {
         String firstLine = ApiKeys.formatLine("feed", Access.WRITE, "other");
@@ -75,6 +94,7 @@ class KeyReloadTest {
             copy.write(firstLine);
             copy.flush();
             accessControl.reloadKeys();
+            accessControl.reloadKeys();
             Throwable refusal = catchThrowable(() -> accessControl.authenticateRequest(createRequest()));
 
             assertThatThrownBy(() -> assertThat(refusal).isNull()).hasMessageContaining("unknown API key");
@@ -84,7 +104,7 @@ class KeyReloadTest {
     @Test
     void appliesAFileThatStaysTruncated(@TempDir Path directory) throws IOException {
         Path keyFile = directory.resolve("api-keys.txt");
-        String text = ApiKeys.formatFile(keyFile, ApiKeys.formatLine("shop", Access.READ, "key"));
+        String text = ApiKeys.formatFile("", ApiKeys.formatLine("shop", Access.READ, "key"));
         AccessControl accessControl = new AccessControl(Files.writeString(keyFile, text));
 
         Files.writeString(keyFile, text.substring(0, text.indexOf("shop")));

@@ -224,17 +224,19 @@ public final class Sequencer {
                 scheduleLowPriorityPoll();
                 return;
             }
-            Slice slice = new Slice(
-                    share,
-                    queues.getQueue(share.getPriority())
-                            .takeSlice(term.loop().getNanoTime(), slices.size() < term.workerCount()));
-            if (!slice.items.isEmpty()) {
-                slices.addLast(slice);
-                sliceBytes += slice.expectedBytes;
-                queues.chargeShare(share, slice.expectedCost);
-                prepareSlice(slice);
+            Deque<Item> items = queues.getQueue(share.getPriority())
+                    .takeSlice(term.loop().getNanoTime(), slices.size() < term.workerCount());
+            if (!items.isEmpty()) {
+                addSlice(new Slice(share, items));
             }
         }
+    }
+
+    private void addSlice(Slice slice) {
+        slices.addLast(slice);
+        sliceBytes += slice.expectedBytes;
+        queues.chargeShare(slice.share, slice.expectedCost);
+        prepareSlice(slice);
     }
 
     private void scheduleLowPriorityPoll() {
@@ -363,7 +365,10 @@ public final class Sequencer {
             releaseDocument(item);
         }
         if (key != null && reservations.isReservedByOther(key, item.request())) {
-            deferExpensiveWrite(item, _ -> reservations.addWaiter(key, item.request()));
+            deferExpensiveWrite(item, _ -> {
+                reservations.addWaiter(key, item.request());
+                resumeWaiterWhenOverdue(key, item.request());
+            });
             return;
         }
         switch (resolution) {
@@ -470,8 +475,35 @@ public final class Sequencer {
     }
 
     private void resumeRequest(PendingRequest request) {
-        getQueue(request).addRequest(request);
+        if (request.getPriority() == WritePriority.LOW && reservations.isOwner(request)) {
+            // Normal writes may wait for the reserved document, so its operation must not wait in the low-priority
+            // queue.
+            Item item = request.takeItem();
+            if (isOverdue(request, term.loop().getNanoTime())) {
+                completeItem(item, timeoutResult);
+            } else {
+                addSlice(new Slice(Share.GUARANTEED, new ArrayDeque<>(List.of(item))));
+            }
+        }
+        if (request.getUntakenCount() > 0) {
+            getQueue(request).addRequest(request);
+        }
         sequenceSlices();
+    }
+
+    /** The owner's check may wait behind others for longer than the timeout of {@code waiter}. */
+    private void resumeWaiterWhenOverdue(DocumentKey key, PendingRequest waiter) {
+        term.loop().schedule(SUSPENSION_POLL_INTERVAL, () -> {
+            if (!reservations.isWaiting(key, waiter)) {
+                return;
+            }
+            if (waiter.isCancelled() || isOverdue(waiter, term.loop().getNanoTime())) {
+                reservations.removeWaiter(key, waiter);
+                resumeRequest(waiter);
+            } else {
+                resumeWaiterWhenOverdue(key, waiter);
+            }
+        });
     }
 
     /** Resumes {@code request} once {@code condition} holds, or it is cancelled or has timed out. */

@@ -118,6 +118,28 @@ class ExpensiveWriteTest {
     }
 
     @Test
+    void refusesAWriteThatWaitsForAReservedDocumentBeyondTheQueueTimeout() {
+        home.createIndex(Writes.INDEX_NAME, TRIGRAM_DEFINITION);
+        home.write(Writes.createIndexWrite("a", "{'views':0,'t':'" + SLOW_TEXT + "'}"));
+        home.workerDelay = Duration.ofMillis(300);
+        var slow = home.send(new WriteRequest(List.of(Writes.createUpdate("a", "{'doc':{'state':'sold'}}"))));
+        WriteRequest increment =
+                new WriteRequest(List.of(Writes.createUpdate("a", "{'script':'ctx._source.views++'}")));
+        home.simulation.runFor(Duration.ofMillis(100));
+        home.send(increment);
+        home.simulation.runFor(Duration.ofMillis(350));
+        home.deferredCheckDelay = Duration.ofSeconds(60);
+        home.simulation.runFor(Duration.ofSeconds(1));
+        var waiter = home.send(increment);
+
+        home.simulation.runFor(Duration.ofSeconds(11));
+
+        assertThat(slow).isNotDone();
+        assertThat(waiter).isDone();
+        assertThat(waiter.resultNow().results().getFirst().getHttpStatus()).isEqualTo(429);
+    }
+
+    @Test
     void releasesTheDocumentOfADeferredUpdateWhoseAliasMoves() {
         for (String indexName : List.of(Writes.INDEX_NAME, "next")) {
             home.createIndex(indexName, TRIGRAM_DEFINITION);

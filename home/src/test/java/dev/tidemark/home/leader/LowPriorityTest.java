@@ -2,6 +2,7 @@ package dev.tidemark.home.leader;
 
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
+import static dev.tidemark.home.leader.Writes.createUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.readpoint.RegionReport;
@@ -15,6 +16,7 @@ import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
 import dev.tidemark.protocol.home.WriteResult;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,40 @@ class LowPriorityTest {
         assertThat(home.call(request).results()).allMatch(result -> result.seqNo() > 0);
     }
 
+    @Test
+    void keepsNoNormalWriteBehindTheLowPriorityQueueThroughAReservation() {
+        home.write(createIndexWrite("large", "{'views':0,'stats':{'likes':0},'text':'" + "a".repeat(50_000) + "'}"));
+        home.deferredCheckDelay = Duration.ofMillis(200);
+        WriteOperation upsert = createUpdate("job", "{'doc':{},'doc_as_upsert':true,'detect_noop':false}");
+        List<WriteOperation> operations = new ArrayList<>(Collections.nCopies(128, upsert));
+        for (int count = 0; count < 120; count++) {
+            repeatRequest(new WriteRequest(List.copyOf(operations)).withPriority(WritePriority.LOW));
+        }
+        measureLowRate(0, 50_000, 4);
+        operations.set(0, createUpdate("large", "{'script':'" + "ctx._source.stats.likes++;".repeat(32) + "'}"));
+        var deferred = home.send(new WriteRequest(operations).withPriority(WritePriority.LOW));
+
+        WriteRequest increment = new WriteRequest(List.of(createUpdate("large", "{'script':'ctx._source.views++'}")));
+        for (int step = 0; step < 8 * STEPS_PER_SECOND; step++) {
+            measureNormalLatency(increment);
+            runStep(0, home.committedBatches.getLast().lastSeqNo(), 50_000);
+        }
+
+        assertThat(home.awaitResponse(deferred).results().getFirst().error()).isNull();
+        assertThat(maxNormalLatencyMs).isBetween(100L, 500L);
+    }
+
+    private void repeatRequest(WriteRequest request) {
+        home.send(request).thenRun(() -> repeatRequest(request));
+    }
+
+    private void measureNormalLatency(WriteRequest request) {
+        long startNanos = home.simulation.getNanoTime();
+        home.send(request)
+                .thenRun(() -> maxNormalLatencyMs =
+                        Math.max(maxNormalLatencyMs, (home.simulation.getNanoTime() - startNanos) / 1_000_000));
+    }
+
     private void sendLowPriorityBulks() {
         home.send(createRequest(BULK_SIZE).withPriority(WritePriority.LOW)).thenAccept(response -> {
             assertThat(response.results().stream().map(WriteResult::seqNo))
@@ -98,10 +134,7 @@ class LowPriorityTest {
     }
 
     private void runStep(int normalRate, long syncedSeqNo, long searchDelayMicros) {
-        long startNanos = home.simulation.getNanoTime();
-        home.send(createRequest(normalRate / STEPS_PER_SECOND))
-                .thenRun(() -> maxNormalLatencyMs =
-                        Math.max(maxNormalLatencyMs, (home.simulation.getNanoTime() - startNanos) / 1_000_000));
+        measureNormalLatency(createRequest(normalRate / STEPS_PER_SECOND));
         LinkStatus link = new LinkStatus("us-1", "us", List.of(), syncedSeqNo, 0, 0, 0, false);
         for (String region : List.of("us", "eu")) {
             home.send(new RegionReport(

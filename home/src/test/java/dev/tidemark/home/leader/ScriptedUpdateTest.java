@@ -259,7 +259,8 @@ class ScriptedUpdateTest {
 
         assertThat(acceptedLength).isGreaterThan(MAX_DOCUMENT_BYTES / 64);
         for (String source : List.of(
-                "{'secret':1, 'shop':{}}", "{'shop':{}, 'secret':{'a':'" + "x".repeat(MAX_DOCUMENT_BYTES / 5) + "'}}")) {
+                "{'secret':1, 'shop':{}}",
+                "{'shop':{}, 'secret':{'a':'" + "x".repeat(MAX_DOCUMENT_BYTES / 5) + "'}}")) {
             assertThat(padDocument(source, bodyFormat, acceptedLength)).isEqualTo(200);
             assertThat(padDocument(source, bodyFormat, acceptedLength + 1)).isIn(400, 403);
         }
@@ -306,7 +307,8 @@ class ScriptedUpdateTest {
         for (String point : List.of("{'lat':1,'lon':2}", "'1,2'", "null")) {
             home.write(createIndexWrite("a", "{'cost':1.5,'margin':0.125,'home':" + point + "}"));
 
-            assertThat(writeAs(Access.WRITE, createUpdate("a", body)).getHttpStatus()).isEqualTo(expectedStatus);
+            assertThat(writeAs(Access.WRITE, createUpdate("a", body)).getHttpStatus())
+                    .isEqualTo(expectedStatus);
         }
     }
 

@@ -16,7 +16,6 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +35,11 @@ public final class ApiKeys {
 
     private final List<Entry> entries;
 
-    private final boolean truncated;
+    private final List<String> lines;
 
-    private ApiKeys(List<Entry> entries, boolean truncated) {
+    private ApiKeys(List<Entry> entries, List<String> lines) {
         this.entries = entries;
-        this.truncated = truncated;
+        this.lines = lines;
     }
 
     public static ApiKeys readFile(Path file) {
@@ -58,15 +57,17 @@ public final class ApiKeys {
 
     private static List<String> readLines(Path file) {
         try {
-            return Files.readAllLines(file).stream()
-                    .map(line -> line.replace("\uFEFF", "").strip())
-                    .toList();
+            return splitLines(Files.readString(file));
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "cannot read " + file + ", which 'tidemark init' writes: "
                             + e.getClass().getSimpleName(),
                     e);
         }
+    }
+
+    private static List<String> splitLines(String text) {
+        return text.lines().map(line -> line.replace("\uFEFF", "").strip()).toList();
     }
 
     /** An error names the line and does not quote it, because it may hold a pasted key. */
@@ -83,24 +84,31 @@ public final class ApiKeys {
                         file + ":" + (i + 1) + ": expected NAME read|write|admin sha256:HEX");
             }
         }
-        boolean truncated = lines.size() == 1
-                ? lines.getFirst().length() > 2 && FIRST_LINE.startsWith(lines.getFirst())
-                : lines.contains(FIRST_LINE) && !lines.contains(LAST_LINE);
-        return new ApiKeys(List.copyOf(entries), truncated);
+        return new ApiKeys(List.copyOf(entries), lines);
     }
 
-    /** Returns the text of {@code file}, which need not exist, with the further {@code keyLines}, between the lines that show it to be whole. */
-    public static String formatFile(Path file, String keyLines) {
-        Stream<String> existingLines = Files.exists(file) ? readLines(file).stream() : Stream.empty();
-        return existingLines
+    /** Returns {@code text} with the further {@code keyLines}, between the lines that show it to be whole. */
+    public static String formatFile(String text, String keyLines) {
+        return splitLines(text).stream()
                 .filter(line -> !line.equals(FIRST_LINE) && !line.equals(LAST_LINE))
                 .map(line -> line + "\n")
                 .collect(Collectors.joining("", FIRST_LINE + "\n", keyLines + LAST_LINE + "\n"));
     }
 
+    /** Returns whether the file has the last line that {@link #formatFile} writes. Any other file may be an unfinished copy. */
+    public boolean hasLastLine() {
+        return lines.contains(LAST_LINE);
+    }
+
+    public boolean hasSameLines(ApiKeys other) {
+        return lines.equals(other.lines);
+    }
+
     /** Returns whether the file begins as {@link #formatFile} writes it, and lacks its end, as during a copy. */
     public boolean isTruncated() {
-        return truncated;
+        return lines.size() == 1
+                ? lines.getFirst().length() > 2 && FIRST_LINE.startsWith(lines.getFirst())
+                : lines.contains(FIRST_LINE) && !hasLastLine();
     }
 
     public static String generateKey() {

@@ -30,9 +30,9 @@ public record CredentialIssuer(SecurityDirectory directory, String clusterId, Co
         }
         // A file of release 0.4.0 lacks the lines by which a gateway recognizes an unfinished copy.
         Path hashFile = directory.getApiKeyHashFile();
-        String text = ApiKeys.formatFile(hashFile, "");
-        if (!text.equals(Files.readString(hashFile))) {
-            Files.writeString(hashFile, text);
+        String currentText = Files.readString(hashFile);
+        if (!ApiKeys.formatFile(currentText, "").equals(currentText)) {
+            KeyFileEditor.editFile(hashFile, text -> ApiKeys.formatFile(text, ""));
             onWritten.accept(hashFile);
         }
     }
@@ -61,7 +61,7 @@ public record CredentialIssuer(SecurityDirectory directory, String clusterId, Co
         }
         String key = ApiKeys.generateKey();
         CertificateAuthority.writeSecret(keyFile, key + "\n");
-        Files.writeString(hashFile, ApiKeys.formatFile(hashFile, ApiKeys.formatLine(name, role, key)));
+        KeyFileEditor.editFile(hashFile, text -> ApiKeys.formatFile(text, ApiKeys.formatLine(name, role, key)));
         onWritten.accept(keyFile);
         onWritten.accept(hashFile);
     }
