@@ -108,7 +108,8 @@ final class HiddenValueGuard {
         boolean revealsValue = statement.operator() == Operator.ASSIGN
                 ? !parentKeys.isEmpty() && index.hidesPath(String.join(".", parentKeys)) && index.concealsPath(path)
                 : index.hidesPath(path)
-                        && !(index.isReadableInteger(path) && UpdateScript.isInteger(new String(statement.operand(), UTF_8)));
+                        && !(index.isReadableInteger(path)
+                                && UpdateScript.isInteger(new String(statement.operand(), UTF_8)));
         if (revealsValue) {
             throw new ApiException(
                     403,

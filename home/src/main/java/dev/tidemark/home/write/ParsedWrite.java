@@ -244,8 +244,8 @@ public final class ParsedWrite {
     }
 
     private Resolution resolveFromSource(UpdateBody body, DocumentState current) {
-        SourceMerger.Merged merged =
-                index.applyEdit(body.edit(), operation.body(), restricted, Objects.requireNonNull(current.source()), checks);
+        SourceMerger.Merged merged = index.applyEdit(
+                body.edit(), operation.body(), restricted, Objects.requireNonNull(current.source()), checks);
         if (!merged.changed() && detectsNoop(body)) {
             return createNoop(current);
         }

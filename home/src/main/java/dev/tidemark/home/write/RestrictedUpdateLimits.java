@@ -105,7 +105,7 @@ final class RestrictedUpdateLimits {
         return new ApiException(
                 403,
                 "security_exception",
-                "an update of the hidden field [" + path + "] needs an API key with the role [admin], unless " + exception
-                        + "; or send the whole document");
+                "an update of the hidden field [" + path + "] needs an API key with the role [admin], unless "
+                        + exception + "; or send the whole document");
     }
 }
