@@ -18,10 +18,12 @@ public final class AnalysisBudget {
     private final @Nullable AnalysisBudget parent = CURRENT.isBound() ? CURRENT.get() : null;
     private final Supplier<RuntimeException> failureFactory;
     private final int exemptCharacterCount;
+    private final boolean limited;
     private long remainingStepCount;
 
     private AnalysisBudget(long stepCount, Supplier<RuntimeException> failureFactory, int exemptCharacterCount) {
         remainingStepCount = stepCount;
+        limited = stepCount < Long.MAX_VALUE;
         this.failureFactory = failureFactory;
         this.exemptCharacterCount = exemptCharacterCount;
     }
@@ -72,6 +74,15 @@ public final class AnalysisBudget {
         return CURRENT.isBound()
                 ? CURRENT.get()
                 : new AnalysisBudget(MAX_STEP_COUNT, () -> createLimitError("a text", MAX_STEP_COUNT), 0);
+    }
+
+    /** Returns whether this thread runs within a limit, as for new input. */
+    static boolean isLimited() {
+        AnalysisBudget budget = CURRENT.isBound() ? CURRENT.get() : null;
+        while (budget != null && !budget.limited) {
+            budget = budget.parent;
+        }
+        return budget != null;
     }
 
     void chargeSteps(long stepCount) {

@@ -38,6 +38,9 @@ final class IcuComponents {
     /** Matches the start of a property or a character name in a set, and the separator of transforms. */
     private static final Pattern LOOKUP = Pattern.compile("\\\\[pPN]|\\[:|;");
 
+    /** Matches the end of a range of strings, such as <code>{aa}-{zz}</code>. ICU skips white space, some of which is not ASCII. */
+    private static final Pattern STRING_RANGE = Pattern.compile("-\\P{Graph}*\\{");
+
     /** Home counts no steps for a short document, so only this bounds its quadratic work. Home analyzes any text that could exceed it. */
     private static final int MAX_TERM_MARK_RUN_LENGTH = 1024;
 
@@ -91,6 +94,7 @@ final class IcuComponents {
         int direction = definition.getChoice("dir", "forward", "reverse").equals("forward")
                 ? Transliterator.FORWARD
                 : Transliterator.REVERSE;
+        checkStringRanges(id);
         var _ = Transliterator.getInstance(id, direction);
         // The filter modifies its transliterator.
         return new Filter<TokenStream>(
@@ -129,7 +133,15 @@ final class IcuComponents {
             return normalizer;
         }
         chargeLookups(characters);
+        checkStringRanges(characters);
         return new FilteredNormalizer2(normalizer, new UnicodeSet(characters).freeze());
+    }
+
+    /** ICU expands such a range to all of its strings, without a limit. A stored definition has been compiled before. */
+    private void checkStringRanges(String expression) {
+        if (AnalysisBudget.isLimited() && STRING_RANGE.matcher(expression).find()) {
+            throw definition.createError("does not support a range of strings, such as {aa}-{zz}, in a set");
+        }
     }
 
     private @Nullable String findShortParameter(String key) {

@@ -135,6 +135,23 @@ class AnalysisComponentsTest {
                 .isNotNull();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'type': 'icu_folding', 'unicode_set_filter': '[{aa}-{zz}]'
+            'type': 'icu_normalizer', 'unicode_set_filter': '[{aa} - \\u200e{zz}]'
+            'type': 'icu_transform', 'id': '[{aa}-{zz}] Lower'
+            """)
+    void refusesARangeOfStringsInANewSet(String filter) {
+        String analysis = "{'filter': {'f': {" + filter + "}}}";
+        JsonNode body = Json.MAPPER.readTree(("{'settings': {'analysis': " + analysis + "}}").replace('\'', '"'));
+
+        assertThatThrownBy(() -> Layouts.parseLayout(body, null, Settings.DEFAULTS))
+                .hasMessageContaining("a range of strings");
+        assertThat(IndexingVersionTest.createSchema(analysis, "{}", 4))
+                .as("a stored definition")
+                .isNotNull();
+    }
+
     @Test
     void rebuildsASavedDocumentWithMoreIdeographsThanANewOneMayHave() {
         Schema schema = createSchema("'filter': {}", "'tokenizer': 'whitespace', 'filter': 'icu_transform'");

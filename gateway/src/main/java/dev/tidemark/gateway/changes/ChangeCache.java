@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.query.SourceFilter;
@@ -183,11 +184,25 @@ final class ChangeCache {
 
     /** Returns the {@code _source} filters of the generations that are active and pending in {@code region}. */
     static List<SourceFilter> listMappingFilters(IndexMetadata index, String region) {
-        return Stream.concat(Stream.of(index.getActiveGeneration(region)), index.findPendingGeneration(region).stream())
-                .map(Generation::layout)
-                // This avoids compiling the analyzers of the many indexes that hide nothing.
-                .filter(layout -> layout.mappingsJson().contains("\"_source\""))
+        return streamFilteringLayouts(index, region)
                 .map(layout -> SourceFilter.createMappingFilter(Schema.of(layout)))
                 .toList();
+    }
+
+    /** Like {@link #listMappingFilters}, for a thread that must not compile a definition. */
+    static CompletableFuture<List<SourceFilter>> loadMappingFilters(
+            IndexMetadata index, String region, Executor workers) {
+        List<CompletableFuture<SourceFilter>> filters = streamFilteringLayouts(index, region)
+                .map(layout -> Schema.loadSchema(layout, workers).thenApply(SourceFilter::createMappingFilter))
+                .toList();
+        return CompletableFuture.allOf(filters.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> filters.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** This avoids compiling the analyzers of the many indexes that hide nothing. */
+    private static Stream<Layout> streamFilteringLayouts(IndexMetadata index, String region) {
+        return Stream.concat(Stream.of(index.getActiveGeneration(region)), index.findPendingGeneration(region).stream())
+                .map(Generation::layout)
+                .filter(layout -> layout.mappingsJson().contains("\"_source\""));
     }
 }

@@ -65,12 +65,15 @@ final class ChangePage {
         }
         IndexMetadata index = catalog.getIndex(query.indexName());
         start.checkIndex(index);
-        visibility = SourceVisibility.fromFilters(
-                ChangeCache.listMappingFilters(index, feed.context().node().region()));
-        if (start.visibilityFingerprint() != SourceVisibility.UNKNOWN_FINGERPRINT) {
-            checkVisibility(start.visibilityFingerprint() == visibility.fingerprint());
-        }
-        return feed.probes().probeShards(index, session).thenComposeAsync(_ -> scanLog(index), feed.workers());
+        return ChangeCache.loadMappingFilters(index, feed.context().node().region(), feed.workers())
+                .thenCompose(filters -> {
+                    visibility = SourceVisibility.fromFilters(filters);
+                    if (start.visibilityFingerprint() != SourceVisibility.UNKNOWN_FINGERPRINT) {
+                        checkVisibility(start.visibilityFingerprint() == visibility.fingerprint());
+                    }
+                    return feed.probes().probeShards(index, session);
+                })
+                .thenComposeAsync(_ -> scanLog(index), feed.workers());
     }
 
     private CompletableFuture<ChangePage> scanLog(IndexMetadata index) {

@@ -26,6 +26,7 @@ import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.mapping.AnalysisBudget;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
@@ -41,6 +42,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -62,8 +64,31 @@ class ChangePollTest implements RegionReader {
             List.of(new IndexMetadata(1, "items", List.of(GENERATION), Map.of("eu", 1), null)),
             Settings.DEFAULTS);
 
+    private Catalog catalog = CATALOG;
+
+    /** The steps of analysis that the first attempt has taken on the reader's thread. */
+    private volatile long readerStepCount;
+
     @Test
     void releasesTheMemoryOfEachDiscardedPage() throws IOException {
+        assertPageHasAllChanges();
+    }
+
+    @Test
+    void compilesADefinitionWithHiddenFieldsOnAnotherThread() throws IOException {
+        String settings = "{'analysis': {'filter': {'feed': {'type': 'synonym', 'synonyms': ["
+                + "'coat, jacket', ".repeat(2_000) + "'hat, cap']}}}}";
+        Layout layout =
+                new Layout(1, 1, false, settings.replace('\'', '"'), "{\"_source\": {\"excludes\": [\"cost\"]}}");
+        catalog = CATALOG.withIndexes(
+                List.of(new IndexMetadata(1, "items", List.of(GENERATION.withLayout(layout)), Map.of("eu", 1), null)));
+
+        assertPageHasAllChanges();
+
+        assertThat(readerStepCount).isLessThan(1_000);
+    }
+
+    private void assertPageHasAllChanges() throws IOException {
         RoleContext context =
                 new SimulatedNetwork(new Simulation(1), TOPOLOGY).startRole("eu-1", Role.GATEWAY, Settings.DEFAULTS);
         Executor workers = ForkJoinPool.commonPool();
@@ -115,12 +140,14 @@ class ChangePollTest implements RegionReader {
                 ReadSession.class.getClassLoader(),
                 new Class<?>[] {ReadSession.class},
                 (_, method, _) -> switch (method.getName()) {
-                    case "getCatalog" -> CATALOG;
+                    case "getCatalog" -> catalog;
                     case "getWatermark" -> WATERMARK;
                     case "getActiveGeneration" -> GENERATION;
                     default -> CompletableFuture.completedFuture(List.of());
                 });
-        CompletableFuture<T> attempt = operation.apply(session);
+        AtomicReference<CompletableFuture<T>> firstAttempt = new AtomicReference<>();
+        readerStepCount = AnalysisBudget.countSteps(() -> firstAttempt.set(operation.apply(session)));
+        CompletableFuture<T> attempt = firstAttempt.get();
         for (int count = 1; count < ATTEMPT_COUNT; count++) {
             attempt = attempt.thenCompose(_ -> operation.apply(session));
         }
