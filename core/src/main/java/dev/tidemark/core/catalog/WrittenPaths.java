@@ -54,14 +54,17 @@ public record WrittenPaths(List<String> paths, int updateCount) {
         return coarse.isWithinLimits(2) && !coarse.coversPath("") ? coarse : ALL;
     }
 
+    public int countCharacters() {
+        return paths.stream().mapToInt(String::length).sum();
+    }
+
     private WrittenPaths mergePaths(Stream<String> newPaths) {
         return new WrittenPaths(
                 Stream.concat(paths.stream(), newPaths).distinct().sorted().toList(), updateCount + 1);
     }
 
     private boolean isWithinLimits(int factor) {
-        return updateCount <= factor * MAX_UPDATE_COUNT
-                && paths.stream().mapToInt(String::length).sum() <= factor * MAX_CHARACTER_COUNT;
+        return updateCount <= factor * MAX_UPDATE_COUNT && countCharacters() <= factor * MAX_CHARACTER_COUNT;
     }
 
     private static String getParentPath(String path) {

@@ -22,7 +22,8 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
  *
  * @param epochId the epoch of the leader that sequenced the batch
  * @param cost the flow-control cost of its records
- * @param deltasBySeqNo for the log nodes' stores; empty unless the leader was of release 0.3.0 or earlier
+ * @param deltasBySeqNo for the log nodes' stores. Only a leader of release 0.3.0 or earlier gives a put one. For an attribute update, see
+ *     {@link SourceDelta#createExpansionMarker}.
  * @param receipts for a later leader that gets one of the requests again
  */
 public record LogEntry(

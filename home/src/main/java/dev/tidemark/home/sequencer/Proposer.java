@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.WrittenPaths;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
@@ -18,6 +19,8 @@ import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.AttributeState;
+import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.LeaderTimestamp;
 import dev.tidemark.protocol.home.WriteResult;
@@ -51,6 +54,9 @@ public final class Proposer {
      */
     private static final int FAST_COMPRESSION_BYTES = 320 << 10;
 
+    /** Bounds the written paths of all indexes, so that the catalog fits a Raft entry. An index that would exceed it covers every path. */
+    private static final int MAX_PATH_CHARACTER_COUNT = 512 << 10;
+
     /** The size of a batch after which the next one gets the whole batch interval. */
     private static final int BUSY_RECORD_COUNT = 80;
 
@@ -69,6 +75,7 @@ public final class Proposer {
     private static final class Proposal {
         final long firstSeqNo;
         final List<LogRecord> records = new ArrayList<>();
+        final Map<Long, SourceDelta> deltasBySeqNo = new HashMap<>();
         final Map<UUID, WriteReceipt.Builder> receiptsByRequest = new LinkedHashMap<>();
         final CompletableFuture<@Nullable Void> committed = new CompletableFuture<>();
         int recordBytes;
@@ -182,10 +189,20 @@ public final class Proposer {
 
     /** Must precede the record of a document with such unmapped paths, so that every log that has the document has them too. */
     void recordWrittenPaths(Map<Long, Set<String>> pathsByIndexId) {
-        List<IndexMetadata> indexes = catalog.indexes().stream()
-                .map(index -> index.withWrittenPaths(
-                        index.writtenPaths().addPaths(pathsByIndexId.getOrDefault(index.id(), Set.of()))))
-                .toList();
+        long characterCount = catalog.indexes().stream()
+                .mapToLong(index -> index.writtenPaths().countCharacters())
+                .sum();
+        List<IndexMetadata> indexes = new ArrayList<>();
+        for (IndexMetadata index : catalog.indexes()) {
+            WrittenPaths previous = index.writtenPaths();
+            WrittenPaths next = previous.addPaths(pathsByIndexId.getOrDefault(index.id(), Set.of()));
+            long otherCount = characterCount - previous.countCharacters();
+            if (!next.equals(previous) && otherCount + next.countCharacters() > MAX_PATH_CHARACTER_COUNT) {
+                next = WrittenPaths.ALL;
+            }
+            characterCount = otherCount + next.countCharacters();
+            indexes.add(index.withWrittenPaths(next));
+        }
         if (!indexes.equals(catalog.indexes())) {
             var _ = proposeCatalog(catalog.withSeqNo(nextSeqNo).withIndexes(indexes), null);
         }
@@ -215,6 +232,13 @@ public final class Proposer {
                 .results()
                 .add(result);
         open.recordBytes += WriteReceipt.countErrorBytes(result);
+    }
+
+    /** Marks the next record, which has {@code attributes} if it is an attribute update, if its content may be stored as a delta. */
+    void markDeltaExpansion(@Nullable AttributeState attributes) {
+        if (attributes != null && attributes.contentIsDelta()) {
+            open.deltasBySeqNo.put(nextSeqNo, SourceDelta.createExpansionMarker(attributes.contentSeqNo()));
+        }
     }
 
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
@@ -419,7 +443,8 @@ public final class Proposer {
         List<WriteReceipt> receipts = proposal.receiptsByRequest.values().stream()
                 .map(WriteReceipt.Builder::buildReceipt)
                 .toList();
-        return new LogEntry(term.epochId(), (int) Math.ceil(proposal.cost), batch, Map.of(), receipts).encodeEntry();
+        return new LogEntry(term.epochId(), (int) Math.ceil(proposal.cost), batch, proposal.deltasBySeqNo, receipts)
+                .encodeEntry();
     }
 
     private void appendWhenInOrder(Proposal encoded, byte[] payload) {

@@ -437,6 +437,7 @@ public final class Sequencer {
                 recentWrites.addState(change.key(), state);
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
+                proposer.markDeltaExpansion(change.attributes());
                 proposer.proposeDocument(record, recordBytes, cost);
                 // An attribute update has a small record, but resolving it may copy the source.
                 int copiedBytes = Math.max(mergedBytes, state.getSourceLength());

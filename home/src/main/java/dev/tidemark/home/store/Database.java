@@ -224,6 +224,11 @@ final class Database implements AutoCloseable {
         AppliedState state = updates.state();
         Set<Long> purgedIndexIds = new HashSet<>();
         try (WriteBatch batch = new WriteBatch(updates.writeBatch())) {
+            for (EncodedUpdates.Change change : updates.changes()) {
+                if (change.expandsDelta()) {
+                    expandDelta(batch, change.key());
+                }
+            }
             // No record of an index follows its purge, so the purges may follow all documents.
             Catalog catalog = previous.catalog();
             for (Catalog next : updates.catalogs()) {
@@ -254,6 +259,21 @@ final class Database implements AutoCloseable {
         for (Map.Entry<Long, Long> plainBytes : updates.plainBytesByIndex().entrySet()) {
             dictionaries.addPlainBytes(plainBytes.getKey(), plainBytes.getValue());
         }
+    }
+
+    /** Adds the whole source of the document at {@code keyBytes} to {@code batch}, if it is still stored as a delta. */
+    private void expandDelta(WriteBatch batch, byte[] keyBytes) throws RocksDBException {
+        byte[] value = db.get(metadata, options.read, keyBytes);
+        MetadataRow row = value == null ? null : MetadataRow.decodeValue(value);
+        if (row == null || !(row.body() instanceof MetadataRow.Delta)) {
+            return;
+        }
+        SourceCodec codec = dictionaries.findCodec(DocumentKey.decodeIndexId(keyBytes), options.read);
+        byte[] source = row.restoreSource(db.get(sources, options.read, keyBytes), codec);
+        if (source == null) {
+            throw row.createMissingSourceFailure(DocumentKey.decodeId(keyBytes));
+        }
+        batch.put(sources, keyBytes, codec.encodeValue(row.seqNo(), source));
     }
 
     /** Returns the ids of the indexes whose rows {@code catalog} drops. */

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The latest state of one document id.
  *
  * @param source null unless the document is live and its source was read
- * @param attributes null unless the document is live. Also null if the store keeps it as a {@link SourceDelta}, since a row cannot have a
- *     patch too.
+ * @param attributes null unless the document is live
  */
 public record DocumentState(
         Kind kind,

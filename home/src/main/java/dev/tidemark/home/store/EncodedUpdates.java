@@ -41,14 +41,35 @@ record EncodedUpdates(
         byte[] encodeBatch(List<Change> changes) throws RocksDBException;
     }
 
-    /** One document's rows. A null {@code source} deletes that row if {@code replacesSource}, and else keeps it. */
-    record Change(byte[] key, byte[] metadata, boolean replacesSource, byte @Nullable [] source) {}
+    /**
+     * One document's rows. A null {@code source} deletes that row if {@code replacesSource}, and else keeps it. With {@code
+     * expandsDelta}, a stored delta must first become the whole source.
+     */
+    record Change(
+            byte[] key, byte[] metadata, boolean replacesSource, byte @Nullable [] source, boolean expandsDelta) {}
 
-    /** A document's last record, and its last record that is neither a delta nor an attribute update. */
+    /** A document's last record, and the one that replaces its row in {@code sources}. */
     private record LastRecords(
             DocumentRecord last,
             @Nullable SourceDelta delta,
-            @Nullable DocumentRecord base) {}
+            @Nullable DocumentRecord base,
+            boolean expandsDelta) {
+        static LastRecords ofRecord(DocumentRecord record, @Nullable SourceDelta delta) {
+            return record instanceof DocumentRecord.Update
+                    ? new LastRecords(record, null, null, delta != null)
+                    : new LastRecords(record, delta, delta == null ? record : null, false);
+        }
+
+        LastRecords appendRecords(LastRecords later) {
+            if (later.base != null) {
+                return later;
+            }
+            // The record of a delta has the whole source.
+            DocumentRecord nextBase = later.expandsDelta && delta != null ? last : base;
+            return new LastRecords(
+                    later.last, later.delta, nextBase, nextBase == null && (expandsDelta || later.expandsDelta));
+        }
+    }
 
     static EncodedUpdates encodeUpdates(List<StoreUpdate> updates, CodecSource codecSource, BatchEncoder batchEncoder)
             throws RocksDBException {
@@ -72,7 +93,8 @@ record EncodedUpdates(
             }
             byte[] metadata =
                     MetadataRow.ofRecord(records.last(), records.delta()).encodeValue();
-            changes.add(new Change(document.getKey().encodeKey(), metadata, records.base() != null, source));
+            changes.add(new Change(
+                    document.getKey().encodeKey(), metadata, records.base() != null, source, records.expandsDelta()));
         }
         changes.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
         List<Catalog> catalogs = new ArrayList<>();
@@ -110,13 +132,11 @@ record EncodedUpdates(
         for (StoreUpdate update : updates) {
             for (LogRecord record : update.listRecords()) {
                 if (record instanceof DocumentRecord document) {
-                    SourceDelta delta = update.deltasBySeqNo().get(document.seqNo());
-                    boolean replacesSource = delta == null && !(document instanceof DocumentRecord.Update);
                     documents.merge(
                             new DocumentKey(document.indexId(), document.id()),
-                            new LastRecords(document, delta, replacesSource ? document : null),
-                            (earlier, later) ->
-                                    replacesSource ? later : new LastRecords(document, delta, earlier.base()));
+                            LastRecords.ofRecord(
+                                    document, update.deltasBySeqNo().get(document.seqNo())),
+                            LastRecords::appendRecords);
                 }
             }
         }

@@ -1,5 +1,6 @@
 package dev.tidemark.home.store;
 
+import dev.tidemark.core.record.AttributePatch;
 import dev.tidemark.core.record.AttributePatchCodec;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
@@ -85,7 +86,8 @@ record MetadataRow(long seqNo, long version, ExternalVersion externalVersion, Bo
         AttributeState attributes = switch (body) {
             case WholeSource _ -> AttributeState.ofPut(seqNo);
             case Patch patch -> patch.attributes();
-            case Delta _, Tombstone _ -> null;
+            case Delta _ -> new AttributeState(seqNo, AttributePatch.EMPTY, true);
+            case Tombstone _ -> null;
         };
         return new DocumentState(
                 isLive() ? Kind.LIVE : Kind.DELETED, seqNo, version, externalVersion, source, attributes);

@@ -12,6 +12,11 @@ import org.apache.lucene.store.DataOutput;
  * <p>Only a leader of release 0.3.0 or earlier creates deltas. Its Raft entries and rows stay readable.
  */
 public record SourceDelta(long baseSeqNo, int prefixLength, int suffixLength) {
+    /** Returns the element of a Raft entry's deltas for an attribute update whose content may be stored as a delta. */
+    public static SourceDelta createExpansionMarker(long contentSeqNo) {
+        return new SourceDelta(contentSeqNo, 0, 0);
+    }
+
     /** Writes the delta of the record at {@code seqNo}. */
     public void writeTo(DataOutput output, long seqNo) throws IOException {
         output.writeVLong(seqNo - baseSeqNo);

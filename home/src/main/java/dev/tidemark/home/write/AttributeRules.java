@@ -32,7 +32,7 @@ record AttributeRules(List<AttributeFields> generations, AttributeFields current
         // An AttributeEdit can lengthen each literal, and cannot check the document's length.
         long maxLength = source.length + (long) patch.values().size() * AttributeEdit.MAX_LITERAL_BYTES;
         return maxLength <= maxDocumentBytes && isApplicable(patch)
-                ? new AttributeState(state.contentSeqNo(), patch)
+                ? new AttributeState(state.contentSeqNo(), patch, state.contentIsDelta())
                 : null;
     }
 

@@ -184,7 +184,9 @@ public final class ParsedWrite {
     }
 
     private @Nullable AttributeState findAttributeUpdate(DocumentState current, byte[] source) {
-        return schema.supports(ClusterVersion.V0_4) && !makesVersionExact(current)
+        // The store of release 0.4.0 cannot expand a delta.
+        boolean isDelta = current.attributes() != null && current.attributes().contentIsDelta();
+        return schema.supports(isDelta ? ClusterVersion.V0_5 : ClusterVersion.V0_4) && !makesVersionExact(current)
                 ? index.getAttributeRules().findNextState(current, source)
                 : null;
     }

@@ -11,7 +11,9 @@ import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WriteResult;
@@ -171,6 +173,36 @@ class AttributeUpdateTest {
             assertThat(DocumentDigest.ofRecord(scanned))
                     .isNotEqualTo(DocumentDigest.ofRecord(new DocumentRecord.Put(
                             scanned.seqNo(), indexId, "a", scanned.version(), scanned.source())));
+        }
+    }
+
+    /** A log node of release 0.4.0 cannot expand a delta. The second store replays the delta and the updates together. */
+    @ParameterizedTest
+    @CsvSource({"V0_4, put", "V0_5, [price[0]=3]"})
+    void updatesAnAttributeOfADocumentThatIsStoredAsADelta(
+            ClusterVersion version, String expected, @TempDir Path directory) {
+        home = new SimulatedHome(1, Map.of(), version);
+        indexId = home.createIndex(INDEX_NAME, PREVIOUS_DEFINITION).catalog().seqNo();
+        List<WriteResult> puts = home.write(
+                createIndexWrite("a", "{'price':1,'state':'a'}"), createIndexWrite("a", "{'price':1,'state':'b'}"));
+        home.setLegacyDelta(
+                puts.getLast().seqNo(), new SourceDelta(puts.getFirst().seqNo(), 20, 2));
+        try (DocumentStore store =
+                        new DocumentStore(directory.resolve("first"), TOPOLOGY, 32 << 20, () -> {}, _ -> {});
+                DocumentStore replayed =
+                        new DocumentStore(directory.resolve("second"), TOPOLOGY, 32 << 20, () -> {}, _ -> {})) {
+            home.changeLeader(store);
+
+            assertThat(updateDocument("{'price':3}")).isEqualTo(expected);
+
+            updateDocument("{'price':4}");
+            home.changeLeader(store);
+            replayed.writeUpdates(home.listCommittedUpdates());
+            for (DocumentStore written : List.of(store, replayed)) {
+                assertThat(written.readDocument(new DocumentKey(indexId, "a"), true)
+                                .source())
+                        .isEqualTo(SimulatedHome.encodeJson("{'price':4,'state':'b'}"));
+            }
         }
     }
 

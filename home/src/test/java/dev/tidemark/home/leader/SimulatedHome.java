@@ -28,6 +28,7 @@ import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.home.store.StoreUpdate;
 import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CatalogChangeSender;
@@ -169,6 +170,16 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                     storedBatchCount + 1 + simulation.getRandom().nextInt(20)));
         }
         changeLeader();
+    }
+
+    /** Makes each later store keep the committed put at {@code seqNo} as {@code delta}, as under a leader of release 0.3.0. */
+    void setLegacyDelta(long seqNo, SourceDelta delta) {
+        committedUpdates.replaceAll(update -> new StoreUpdate(
+                update.state(), update.batch(), Map.of(seqNo, delta), update.decodedRecords(), update.receipts()));
+    }
+
+    List<StoreUpdate> listCommittedUpdates() {
+        return List.copyOf(committedUpdates);
     }
 
     /** Deposes the leader. The next one commits a random prefix of the uncommitted entries. */

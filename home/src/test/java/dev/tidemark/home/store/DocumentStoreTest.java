@@ -218,7 +218,8 @@ class DocumentStoreTest {
         store = openStore("store");
 
         assertThat(states.keySet().stream().map(id -> store.readDocument(new DocumentKey(INDEX_ID, id), false)))
-                .anyMatch(state -> state.kind() == DocumentState.Kind.LIVE && state.attributes() == null)
+                .anyMatch(state ->
+                        state.attributes() != null && state.attributes().contentIsDelta())
                 .anyMatch(state ->
                         state.attributes() != null && state.attributes().contentSeqNo() < state.seqNo());
         assertScanMatches(store, 0);
