@@ -110,6 +110,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [rebuild-takeover](rebuild-takeover.md) | When a copy waits for its peer, and when it builds the shard itself |
 | [rebuild-safeguards](rebuild-safeguards.md) | Dropped fields, and pending manual cutovers |
 | [rebuild-rollback](rebuild-rollback.md) | Returning to the previous generation |
+| [resource-review](resource-review.md) | The verdicts on a design review's leads about memory, retries and serial threads |
 | [rebuild-under-load](rebuild-under-load.md) | Parallel backfills, and when bulk work takes CPU from searches |
 
 | faults and operations | topic |

@@ -53,3 +53,5 @@ emulated link has no congestion window. A whole cluster on real TCP was not trie
 | The third, and a round counts as blocked if it has a long queue and delivers under 85% of the log's rate | 2.7, 2.5, 3.1 s |
 
 The last condition alone gave 3.6 and 3.2 s on real TCP.
+
+A lower floor of flow control, which [84](084-slow-region-holds-nobody-back.md#a-lower-floor-and-an-earlier-reaction) tried, cannot change the dip: neither experiment has flow control.

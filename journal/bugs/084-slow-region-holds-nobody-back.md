@@ -73,3 +73,22 @@ They had demanded acknowledgements within 100 ms while a region is below `write.
 - In two, the region falls from 3,000 writes/s to 150 or less. The first sample mixes both speeds, and looks like a region at 900, whose writers must wait. With a report of each record, they wait up to 235 ms, and
   `detectsAnImpairedReplicaFromItsProgressWithinAStep` allows 300. With whole ticks they wait up to 1.2 s, which was 0.7 s before the last fix.
 - In the third, it falls from 500 to 100. Its first 2 s equal those of `holdsWritersThroughAShortDipBelowTheMinimumRate`, where waiting writers keep the 3 s.
+
+## A lower floor, and an earlier reaction
+
+An independent model reader of the records proposed to lower `write.min_rate` temporarily for a connected, saturated region. Both that and the earlier reaction were built in `FlowControlTest`'s model, with R = 3,000, a round trip of 250 ms,
+a minimum of 200 and a report of each record. The table has the maximum lag within 40 s of the fall, in seconds.
+
+| C/R | 25% | 20% | 15% | 10% | 8% | 5%, below the floor |
+| --- | --- | --- | --- | --- | --- | --- |
+| As released | 2.4 | 3.2 | 4.1 | 6.5 | 8.2 | 38, and growing |
+| No floor while a region is saturated, and no impairment by it | 2.4 | 3.2 | 4.1 | 6.5 | 8.2 | 12.8 |
+| A backlog counts from 0.4 s on, with samples of 0.2 s | 1.6 | 2.1 | 2.9 | 4.4 | 5.6 | 38, and growing |
+| Both | 1.6 | 2.1 | 2.9 | 4.4 | 5.6 | 9.6 |
+
+**The floor does not decide the maximum.** Above the floor, the first two rows are equal to the millisecond. A region applies records in order, so the write with the most lag is the last one before home reacts, and no later limit changes what precedes it.
+So the proposal cannot make either script pass; in the link's, 3.3 to 3.7 s of records were queued before the floor applied. Below the floor it does end the growth, and lag returns to 1.1 s. But one faulty region then limits all writers without a bound,
+here to 95 of 3,000 writes/s, and 3 s is still missed. It was not kept. An operator who prefers that can lower `write.min_rate`.
+
+**The earlier reaction** meets 3 s down to 15%, but mistakes short delays for a loss of speed. It failed three cases of `FlowControlTest`: `doesNotSlowWritesThatTheRegionKeepsUpWith`, `refusesAnOverloadOfIncrementsQuicklyWithoutHarmToOtherWrites`
+and `boundsTheLagOfABurstAfterAPauseOfTheWriters`. It was not kept. Neither variant ran on real processes.

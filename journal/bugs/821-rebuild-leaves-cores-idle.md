@@ -9,3 +9,6 @@
 **Fix.** See [rebuild-under-load.md](../rebuild-under-load.md). Its gain has not been measured.
 
 **Tests.** `ParallelLoadTest`, and `CpuSchedulerTest.largeMergeOfARebuildUsesAnIdleCoreBesideItsLiveStream`. No test covers the rate of a copy.
+
+**Open.** At the regional peak, a rebuild took seven minutes against a target of three, and the fixes of 820 and 822 lengthen it. One node indexes each shard, so its spare cores bound the rate. Building a part on each copy has not been tried;
+[rebuild-under-load.md](../rebuild-under-load.md#parallel-loading) lists what it needs. `rebuild_leaves_copies_idle` shows that cause, and is expected to fail.

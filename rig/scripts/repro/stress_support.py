@@ -18,8 +18,8 @@ FATAL_ERROR_PATTERN = re.compile(r"java\.lang\.\w+Error[^\n]*")
 class StressCluster(Cluster):
     """One region with default settings. The nodes get SIGKILL on exit, because a spinning thread delays SIGTERM."""
 
-    def __init__(self, *up_options: Any) -> None:
-        super().__init__(*(up_options or ("--regions", 1)), "--heap", HEAP_SIZE)
+    def __init__(self, *up_options: Any, heap_size: str = HEAP_SIZE) -> None:
+        super().__init__(*(up_options or ("--regions", 1)), "--heap", heap_size)
 
     def __exit__(self, *_: Any) -> None:
         if (self.directory / "endpoints.json").exists():

@@ -84,7 +84,9 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
 
     /** For reads only: a transmission may reach the leader after the response. */
     <R> CompletableFuture<R> callIdempotent(RestRequest request, Request<R> call) {
-        return home.callLeader(Lane.CONTROL, call, true, getLeaderTimeout(request), request::authorizeRequest);
+        // A catalog can have megabytes, which must not delay heartbeats.
+        Lane lane = call instanceof GetCatalogRequest ? Lane.REQUEST : Lane.CONTROL;
+        return home.callLeader(lane, call, true, getLeaderTimeout(request), request::authorizeRequest);
     }
 
     /** Returns the index that the record of {@code catalog} has restored. */

@@ -122,7 +122,7 @@ final class RegionRead<T> {
                 } else {
                     failureHandler.accept(Futures.unwrapFailure(failure));
                 }
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
                 result.completeExceptionally(e);
             }
         });

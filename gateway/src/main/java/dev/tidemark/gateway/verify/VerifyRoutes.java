@@ -64,7 +64,7 @@ public final class VerifyRoutes implements AutoCloseable {
         boolean waits = request.getBoolean("wait_for_completion", true);
         Duration timeout = request.getDuration("timeout", DEFAULT_TIMEOUT);
         CompletableFuture<CommitPosition> commit = home.callLeader(Lane.CONTROL, new CommitProbe(), true, timeout);
-        return home.callLeader(Lane.CONTROL, new GetCatalogRequest(), true, timeout)
+        return home.callLeader(Lane.REQUEST, new GetCatalogRequest(), true, timeout)
                 .thenCombine(
                         commit,
                         (response, position) ->
@@ -99,7 +99,7 @@ public final class VerifyRoutes implements AutoCloseable {
 
     /** Blocks. Returns nothing if home does not answer, or the index has been deleted. */
     private Optional<List<ReplicaTarget>> fetchTargets(long indexId, Duration timeout) {
-        return home.callLeader(Lane.CONTROL, new GetCatalogRequest(), true, timeout)
+        return home.callLeader(Lane.REQUEST, new GetCatalogRequest(), true, timeout)
                 .thenApply(response -> response.catalog()
                         .findIndex(indexId)
                         .map(index -> ReplicaTarget.listTargets(

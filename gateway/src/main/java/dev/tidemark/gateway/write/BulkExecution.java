@@ -2,7 +2,9 @@ package dev.tidemark.gateway.write;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.runtime.HeapPressure;
 import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.protocol.access.Access;
@@ -39,6 +41,9 @@ final class BulkExecution {
     private final EventLoop loop;
     private final Access role;
     private final List<WriteResult> results;
+
+    /** The highest position of any result so far. */
+    private History.Position lastPosition = History.Position.NONE;
 
     /** Those of the next sub-batch. */
     private WriteOptions options;
@@ -83,8 +88,7 @@ final class BulkExecution {
             addResults(subBatchEnd, List.of());
             return CompletableFuture.completedFuture(results);
         }
-        WriteRequest part = new WriteRequest(subBatch, options.forcesRefresh())
-                .withPrecedingPosition(WriteResult.findLastPosition(results));
+        WriteRequest part = new WriteRequest(subBatch, options.forcesRefresh()).withPrecedingPosition(lastPosition);
         return ConnectionCheck.sendUnlessAbandoned(request, workers, () -> forwarder.sendRequest(part, options))
                 .thenComposeAsync(
                         subBatchResults -> {
@@ -127,12 +131,16 @@ final class BulkExecution {
                 results.add(unsentResult != null ? unsentResult : subBatchResults.get(next++));
             }
         }
+        History.Position position = WriteResult.findLastPosition(subBatchResults);
+        lastPosition = position.seqNo() > lastPosition.seqNo() ? position : lastPosition;
         // A sub-batch with an unknown outcome may still be in transit, and could execute after a later one.
         if (request.isDisconnected() || subBatchResults.stream().anyMatch(result -> result.getHttpStatus() >= 429)) {
             unsentResult = NOT_SENT;
         } else if (subBatchEnd < items.size()) {
             try {
                 request.authorizeRequest();
+                // The body stays on the heap until the last item, which flow control can delay for a minute.
+                HeapPressure.PROCESS.checkFreeHeap();
             } catch (ApiException e) {
                 unsentResult = WriteResult.ofFailure(e.toError());
             }

@@ -13,6 +13,8 @@ import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StepLimitException;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -149,8 +151,20 @@ final class BufferSegment extends MutableSegment {
         return segment.openReader();
     }
 
+    /** Empties {@code document} as it proceeds, because millions of fields take as much heap as their terms in the segment. */
     private void addFields(List<IndexableField> document) throws IOException {
-        segment.addDocument(document);
+        Collections.reverse(document);
+        segment.addDocument(() -> new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return !document.isEmpty();
+            }
+
+            @Override
+            public IndexableField next() {
+                return document.removeLast();
+            }
+        });
         markLive(segment.getDocCount() - 1);
     }
 }

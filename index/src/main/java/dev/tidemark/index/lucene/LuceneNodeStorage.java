@@ -7,6 +7,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
+import dev.tidemark.core.runtime.HeapPressure;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.TaskRunner;
 import dev.tidemark.index.segment.DerivedIndex;
@@ -100,6 +101,7 @@ public final class LuceneNodeStorage implements NodeStorage {
         bufferBudgetBytes = heap.getBytes(Pool.LIVE_BUFFERS);
         oversizedBuffers = new OversizedBuffers(
                 bufferBudgetBytes + heap.getBytes(Pool.BACKFILL_BUFFERS),
+                HeapPressure.PROCESS,
                 shards -> taskRunner.setBlockingShards(shards));
         backfillLimits = BackfillLimits.createLimits(
                 heap.getBytes(Pool.BACKFILL_BUFFERS), Runtime.getRuntime().availableProcessors());

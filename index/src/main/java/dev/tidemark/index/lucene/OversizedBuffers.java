@@ -1,6 +1,7 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.HeapPressure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,7 @@ final class OversizedBuffers {
     private static final long MIN_PERMIT_BYTES = 2 << 20;
 
     private final long permitCount;
+    private final HeapPressure heapPressure;
     private final Consumer<Set<ShardId>> onBlockingShards;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
@@ -36,8 +38,9 @@ final class OversizedBuffers {
     private final List<Meter> waiters = new ArrayList<>();
 
     /** {@code onBlockingShards} receives the shards for which a live record waits, after each change. It must not block. */
-    OversizedBuffers(long heapBytes, Consumer<Set<ShardId>> onBlockingShards) {
+    OversizedBuffers(long heapBytes, HeapPressure heapPressure, Consumer<Set<ShardId>> onBlockingShards) {
         permitCount = Math.max(1, heapBytes / BYTES_PER_PERMIT);
+        this.heapPressure = heapPressure;
         this.onBlockingShards = onBlockingShards;
     }
 
@@ -99,6 +102,9 @@ final class OversizedBuffers {
         private long byteCount;
         private boolean holdsPermit;
 
+        /** The most by which {@code byteCount} has exceeded {@code maxBytes} under the permit. */
+        private long excessBytes;
+
         private Meter(ShardId shard, boolean yielding, BufferSegment buffer, long maxBytes) {
             this.shard = shard;
             this.yielding = yielding;
@@ -119,6 +125,10 @@ final class OversizedBuffers {
                 acquirePermit(this);
                 holdsPermit = true;
             }
+            if (holdsPermit && byteCount - maxBytes > excessBytes) {
+                heapPressure.addDocumentBytes(byteCount - maxBytes - excessBytes);
+                excessBytes = byteCount - maxBytes;
+            }
         }
 
         /** Returns whether the caller must write the buffer to disk before it closes this meter. */
@@ -130,6 +140,8 @@ final class OversizedBuffers {
         public void close() {
             if (holdsPermit) {
                 holdsPermit = false;
+                heapPressure.addDocumentBytes(-excessBytes);
+                excessBytes = 0;
                 releasePermit(this);
             }
         }

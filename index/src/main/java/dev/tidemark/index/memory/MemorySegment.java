@@ -65,7 +65,7 @@ public final class MemorySegment {
     }
 
     /** Uses the next doc id also if it throws; the caller must then treat that id as deleted. */
-    public void addDocument(List<IndexableField> document) throws IOException {
+    public void addDocument(Iterable<IndexableField> document) throws IOException {
         int docId = docCount++;
         try {
             for (IndexableField value : document) {

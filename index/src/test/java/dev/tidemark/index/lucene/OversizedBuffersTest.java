@@ -2,6 +2,8 @@ package dev.tidemark.index.lucene;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Layout;
@@ -9,6 +11,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.HeapBudget;
+import dev.tidemark.core.runtime.HeapPressure;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.IndexMetrics;
@@ -152,7 +155,7 @@ class OversizedBuffersTest {
 
     @Test
     void liveRecordGetsThePermitBeforeAnEarlierBackfill() {
-        OversizedBuffers buffers = new OversizedBuffers(SMALL_HEAP_BYTES, _ -> {});
+        OversizedBuffers buffers = new OversizedBuffers(SMALL_HEAP_BYTES, new HeapPressure(1L << 30, () -> 0), _ -> {});
         BufferSegment buffer = new BufferSegment(Schema.of(LAYOUT), new Vocabularies(), null);
         ShardId shard = new ShardId(1, 1, 0);
         List<Boolean> yieldingByGrant = new CopyOnWriteArrayList<>();
@@ -173,6 +176,22 @@ class OversizedBuffersTest {
         }
 
         assertThat(yieldingByGrant).containsExactly(false, true);
+    }
+
+    @Test
+    void largeRequestsAreRefusedWhileADocumentTakesMuchOfTheHeap() {
+        HeapPressure pressure = new HeapPressure(512 << 20, () -> 0);
+        BufferSegment buffer = new BufferSegment(Schema.of(LAYOUT), new Vocabularies(), null);
+
+        try (OversizedBuffers.Meter meter = new OversizedBuffers(SMALL_HEAP_BYTES, pressure, _ -> {})
+                .openMeter(new ShardId(1, 1, 0), false, buffer, SMALL_HEAP_BYTES)) {
+            meter.accept(50 << 20);
+            assertThatCode(pressure::checkFreeHeap).doesNotThrowAnyException();
+            meter.accept(50 << 20);
+            assertThatThrownBy(pressure::checkFreeHeap).hasMessageContaining("large documents");
+        }
+
+        assertThatCode(pressure::checkFreeHeap).doesNotThrowAnyException();
     }
 
     private static final class RecordingRunner implements TaskRunner {

@@ -113,6 +113,7 @@ public final class CatalogChangeSender {
             // Small changes must not wait behind bulk writes, and large ones must not delay heartbeats.
             lane = change instanceof CreateIndexRequest
                             || change instanceof BeginRebuildRequest
+                            || change instanceof UpdateDefinitionRequest
                             || change instanceof UpdateAliasesRequest
                     ? Lane.REQUEST
                     : Lane.CONTROL;

@@ -170,21 +170,29 @@ public final class WriteSender {
             Duration remaining = Duration.ofNanos(deadlineNanos - loop.getNanoTime());
             var _ = home.callLeader(Lane.REQUEST, transmission, false, remaining, this::authorizeTransmission)
                     .whenComplete((response, failure) -> {
-                        if (failure != null) {
-                            handleFailure(transmission.delivery(), Futures.unwrapFailure(failure));
-                            return;
-                        }
-                        ClockSample sample = recordSample(response);
-                        if (response.results().size() < request.operations().size()) {
-                            sendAttempt(sample);
-                        } else {
-                            long epochId = sample.timestamp().epochId();
-                            recordAdmission(response.queued() ? Admission.QUEUED : Admission.IMMEDIATE);
-                            results.complete(response.results().stream()
-                                    .map(result -> result.withEpochId(epochId))
-                                    .toList());
+                        try {
+                            if (failure == null) {
+                                handleResponse(response);
+                            } else {
+                                handleFailure(transmission.delivery(), Futures.unwrapFailure(failure));
+                            }
+                        } catch (RuntimeException | Error e) {
+                            failRequest(e);
                         }
                     });
+        }
+
+        private void handleResponse(WriteResponse response) {
+            ClockSample sample = recordSample(response);
+            if (response.results().size() < request.operations().size()) {
+                sendAttempt(sample);
+                return;
+            }
+            long epochId = sample.timestamp().epochId();
+            recordAdmission(response.queued() ? Admission.QUEUED : Admission.IMMEDIATE);
+            results.complete(response.results().stream()
+                    .map(result -> result.withEpochId(epochId))
+                    .toList());
         }
 
         private void authorizeTransmission() {
