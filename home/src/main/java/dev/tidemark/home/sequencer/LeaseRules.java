@@ -27,7 +27,9 @@ record LeaseRules(long gracePeriodNanos) {
         // Deletes are counted apart, so that a wait for a counter does not use up the wait for a delete.
         OvertakingWrites overtaking = deleted ? request.getOvertakingDeletes() : request.getOvertakingChanges();
         // Recorded for every operation, whose own record would hide this one from the later operations.
-        if (!hasOwnRecord) {
+        // A client's consecutive writes through two gateways must not wait. A delete also counts if a short pause of
+        // the gateway has hidden the request's true arrival.
+        if (!hasOwnRecord && (deleted || current.seqNo() > request.getPrecedingSeqNo())) {
             overtaking.recordWrite(current.seqNo());
         }
         WriteOperation operation = item.getOperation();

@@ -41,6 +41,7 @@ final class PendingRequest {
     private final WriteDelivery delivery;
     private final @Nullable IndexCondition indexCondition;
     private final long arrivalNanos;
+    private final long precedingSeqNo;
     private final WriteResult[] results;
     private final CompletableFuture<List<WriteResult>> response = new CompletableFuture<>();
     private final long byteCount;
@@ -65,7 +66,9 @@ final class PendingRequest {
             WriteDelivery delivery,
             List<WriteResult> committedResults,
             FlowHistory flow,
-            long arrivalNanos) {
+            long arrivalNanos,
+            long precedingSeqNo) {
+        this.precedingSeqNo = precedingSeqNo;
         this.flow = flow;
         this.delivery = delivery;
         lease = request.lease();
@@ -200,6 +203,11 @@ final class PendingRequest {
 
     void setLease(WriteLease renewed) {
         lease = renewed;
+    }
+
+    /** Returns a position through which every write preceded the request's arrival at its gateway. */
+    long getPrecedingSeqNo() {
+        return precedingSeqNo;
     }
 
     OvertakingWrites getOvertakingDeletes() {

@@ -118,6 +118,7 @@ public final class Sequencer {
     private final Timer sequenceLatency;
     private final Timer totalLatency;
     private final RecentWrites recentWrites = new RecentWrites();
+    private final WriteTimeline timeline = new WriteTimeline();
     private final DocumentReservations reservations = new DocumentReservations();
     private final LeaseRules leaseRules;
     private final WrittenPathRecorder pathRecorder;
@@ -155,12 +156,14 @@ public final class Sequencer {
      */
     CompletableFuture<List<WriteResult>> executeWrites(
             WriteRequest writeRequest, WriteDelivery delivery, List<WriteResult> committedResults) {
+        WriteLease lease = writeRequest.lease();
         PendingRequest request = new PendingRequest(
                 writeRequest,
                 delivery,
                 committedResults,
                 queues.getFlow(WriteShape.ofOperations(writeRequest.operations())),
-                term.loop().getNanoTime());
+                term.loop().getNanoTime(),
+                lease == null ? 0 : timeline.findSeqNoBefore(lease.startNanos()));
         if (committedResults.isEmpty()) {
             checkWriteHold(writeRequest);
             queues.checkCapacity(request);
@@ -435,6 +438,7 @@ public final class Sequencer {
                 queues.chargeShare(share, cost);
                 flowControl.chargeExcessSteps(record.seqNo(), change.cost().excessStepCount());
                 recentWrites.addState(change.key(), state);
+                timeline.recordWrite(record.seqNo(), nowNanos);
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.markDeltaExpansion(change.attributes());

@@ -117,6 +117,21 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         assertThat(home.getLastSource()).isEqualTo("{'views':1,'state':'sold'}");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 125})
+    void needsNoRenewalAfterAWriteThatPrecededItsArrivalAtTheGateway(int oneWayMillis) {
+        oneWayDelay = Duration.ofMillis(oneWayMillis);
+        home.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(home.awaitResponse(sendWrites(false, INCREMENT))).allMatch(WriteResult::hasRecord);
+        home.write(OPEN);
+        home.simulation.runFor(oneWayDelay.plusMillis(5));
+
+        var response = sendWrites(false, SOLD);
+        gatewayFailed = true;
+
+        assertThat(home.awaitResponse(response)).allMatch(WriteResult::hasRecord);
+    }
+
     @Test
     void savesADistantUpdateWhileItsDocumentIsIncremented() {
         oneWayDelay = Duration.ofMillis(125);

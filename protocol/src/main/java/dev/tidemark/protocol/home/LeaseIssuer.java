@@ -40,10 +40,16 @@ final class LeaseIssuer {
     }
 
     WriteLease createLease(ClockSample sample) {
+        return createLease(sample, sample.receivedNanos());
+    }
+
+    /** Returns the lease of a request that reached the sender at {@code startNanos}. */
+    WriteLease createLease(ClockSample sample, long startNanos) {
         long durationNanos = roundTripNanos + loop.scaleTimeout(2 * RENEWAL_INTERVAL.toNanos());
         return new WriteLease(
                 sample.timestamp().epochId(),
                 sample.timestamp().seqNo(),
+                sample.convertDeadline(startNanos),
                 sample.convertDeadline(loop.getNanoTime() + durationNanos));
     }
 

@@ -7,12 +7,13 @@ import java.util.List;
  * A sender's statement that the clients of its requests still wait for them, with valid keys. Without a current one, a client may have
  * repeated its writes elsewhere and sent later ones. {@code models/write_resend.pml} checks the rules.
  *
- * @param epochId the leader to which {@code seqNo} and {@code deadlineNanos} refer
+ * @param epochId the leader to which {@code seqNo} and the times refer
  * @param seqNo a position that the sender knew when it made the statement
+ * @param startNanos the requests reached the sender after this time, so a write that was sequenced before it has not overtaken them
  * @param deadlineNanos until then, the requests may change documents written after {@code seqNo}, but replacing the first such write
  *     needs a later lease
  */
-public record WriteLease(long epochId, long seqNo, long deadlineNanos) {
+public record WriteLease(long epochId, long seqNo, long startNanos, long deadlineNanos) {
     /** For this long after {@code deadlineNanos}, the requests may still change documents that have had no write after {@code seqNo}. */
     public static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
 

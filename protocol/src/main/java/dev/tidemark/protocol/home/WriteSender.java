@@ -163,7 +163,7 @@ public final class WriteSender {
                             sample.convertDeadline(deadlineNanos)));
             callLeader(request.withDelivery(
                     new WriteDelivery(requestId, attempt, List.copyOf(unconfirmedAttempts)),
-                    leases.createLease(sample)));
+                    leases.createLease(sample, deadlineNanos - timeout.toNanos())));
         }
 
         private void callLeader(WriteRequest transmission) {
