@@ -43,4 +43,5 @@ Reserving the document instead makes its counter wait for a round trip to the ot
 **Tests.** `WriteLeaseTest`, and the script `feed_abandoned_bulk_revives_deleted --kill-gateway`. `replacesNoWriteAfterWaitingForAnotherWrite` and `recreatesNoDocumentAfterWaitingForAnotherDelete` are the expected failures.
 
 **Cost.** Up to 20 small messages per second from each gateway with pending writes, and one key lookup per pending request and interval. An unversioned write that overwrites a document, or recreates an id, that another request has just written waits for one more round trip and a renewal.
-The writes of a paused gateway wait for it after 1 s. Not measured. A gateway of 0.4.0 sends no lease, and a leader of 0.4.0 ignores it.
+In one run of 15 updates per version on a busy machine, beside about 20 increments per second of the same document, the median from `us-west` rose from 104 to 255 ms. It was 41 and 44 ms at home, and the increments took 30 and 27 ms.
+The writes of a paused gateway wait for it after 1 s. A gateway of 0.4.0 sends no lease, and a leader of 0.4.0 ignores it.

@@ -11,6 +11,8 @@ Two refusals also told that a hidden key exists: that of half a geo point, and t
 the request alone decides. White space would be padding that neither share counts, so it is removed. A part of a hidden point gets 403, whatever is stored. The check of a null ignores hidden keys. An increment of a hidden field needs an integer type and an integer operand.
 The limits on tokens and nested objects are unchanged: they count only what is indexed, and so open to searches.
 
+On real processes, with no hidden value and with 1, 100 and 200,000 bytes, the longest padding was 1,048,558, 1,048,543, 1,048,444 and 848,544 bytes. It is now 524,273 each time.
+
 **Wrong guess.** The first argument said that no fix exists, because the key can put its padding at a hidden path. A second reader refuted it: the request alone shows that.
 
 **Rejected.**
