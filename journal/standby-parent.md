@@ -12,7 +12,7 @@ Slow nodes were worse. A subscriber kept any source that was ahead of it, becaus
 
 ## Design
 - **Peer reports** (`PeerMonitor`). A source's peers do not share its WAN link. Each reports a peer that is two polls later than another, or lacks what the reporter had 0.4 s ago.
-  Only a majority counts, and if all are reported, none is. A report lasts 2 s. Beyond that, a busy stream keeps its log node, and the WAN copy stays where it is.
+  Only a majority counts, except [beside a dead node](bugs/303-slow-source-keeps-its-subscribers.md#beside-a-dead-node), and if all are reported, none is. A report lasts 2 s. Beyond that, a busy stream keeps its log node, and the WAN copy stays where it is.
 - **Stream checks**, inside a region only. A relay reports a parent whose stream has slowed down and is 0.8 s behind (`SlowPeerDetector`). An index node avoids a relay whose frame
   is 0.8 s late. Each suspects one source per 30 s (`SuspectedSource`), because it may be the slow one itself.
 - **Self-reports** (`SendRateMonitor`). While a relay's acknowledgements lag by 0.4 s beyond the round trip, its log node sends 0.2 s of the log's rate to a log node or relay of its own region.

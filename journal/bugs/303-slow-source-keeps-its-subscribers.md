@@ -14,6 +14,19 @@
 
 **Cost.** The log nodes poll each other every 100 ms. A log node that stalls for 0.3 s now loses its streams, and one round trip of records crosses the WAN twice.
 
-**What remains.** A report needs both peers, so a slow node beside a dead one keeps its relays.
+## Beside a dead node
 
-**Expected failure.** `SlowNodeTest.boundsTheLagBesideASlowLogNodeAndADeadOne` shows the remainder.
+A report needed both peers, so a slow node beside a dead one kept its subscribers. Of twelve such cases in the simulation, three exceeded 3 s.
+
+**Fix** (`ParentSelector`). If the live log nodes are too few for a majority, a relay's own comparison of their statuses counts as one report. Both cross the same link, so a full link favors neither. A relay with one live peer avoids that peer
+on its own report, and yields the WAN copy to a report that it does not return.
+
+| dead | slow | maximum lag in 15 s, before | after |
+| --- | --- | --- | --- |
+| A log node | The parent waits up to 0.6 s for a CPU | 13.9 s | 0.8 s |
+| A relay | The WAN relay has 0.5 s of network delay | 11.3 s | 2.2 s |
+| A relay | The WAN relay sends half of the log's rate | 9.6 s | 1.3 s |
+
+**Test.** `SlowNodeTest.boundsTheLagBesideASlowNodeAndADeadOne`. There is no run on real processes.
+
+**Cost.** Two relays that report each other each pull a WAN copy meanwhile. In the test's six cases, the last 7 s had one copy. The read point needs both live relays, so no choice of a parent helps if one cannot receive or store the log's rate.

@@ -18,3 +18,6 @@ The node's stream to home's own relay is no evidence, since that relay may use a
 **What remains.** A node that is slow only towards other regions, or has no other log node or relay in its region, still looks like a slow link. The probes start with cluster version 0.4.
 
 **Expected failure.** `SlowNodeTest.leavesALogNodeThatSendsSlowlyAndIsAloneInItsRegion` shows the remainder for a log node that is alone in its region.
+
+**Not built: probes to other regions.** They would cover both cases, but each would send 0.2 s of the log's rate over a link that is already suspected to be full. A probe on an idle WAN connection also needs several round trips
+in TCP's slow start, so a healthy node would report itself whenever a link lags. That is the trial above, with padding added. This is by reading; nothing was measured.

@@ -52,6 +52,7 @@ final class ParentSelector {
     private final Subscriber subscriber;
     private final EpochGuard epochGuard;
     private final SlowPeerDetector slowPeerDetector;
+    private final PeerMonitor logNodeMonitor;
     private final String self;
     private final boolean prefersFollowers;
 
@@ -65,7 +66,7 @@ final class ParentSelector {
     private List<Source> peers = List.of();
     private List<Source> currentPeers = List.of();
 
-    /** The voting relays that a majority reports as slow, which may include this one. */
+    /** The voting relays that count as slow, which may include this one. */
     private List<String> slowRelays = List.of();
 
     /** The sources outside the region's relays: the log nodes, then the WAN relays of other regions. */
@@ -90,6 +91,7 @@ final class ParentSelector {
             SlowPeerDetector slowPeerDetector) {
         this.slowPeerDetector = slowPeerDetector;
         this.epochGuard = new EpochGuard(context, log, subscriber, observer);
+        this.logNodeMonitor = new PeerMonitor(context);
         this.context = context;
         this.log = log;
         this.peerProgress = new ProgressTracker(
@@ -142,6 +144,7 @@ final class ParentSelector {
         if (isVoting()) {
             slowPeerDetector.comparePeers(subscriber.listKnownSources(listPeerNodes(), Role.RELAY));
             List<String> logNodes = context.getTopology().listLogNodes();
+            logNodeMonitor.comparePeers(subscriber.listKnownSources(logNodes, Role.LOG), 0);
             subscriber.pollSources(logNodes, Role.LOG, log.getHeadSeqNo());
             // The other log nodes can commit without a minority, which only another region's progress then shows.
             boolean reachesMajority =
@@ -299,10 +302,7 @@ final class ParentSelector {
         long nowNanos = context.loop().getNanoTime();
         historyMismatch = false;
         peers = listCompatibleSources(listPeerNodes(), Role.RELAY);
-        slowRelays = PeerMonitor.findSlowNodes(
-                peers,
-                isVoting() ? slowPeerDetector.listSlowPeers() : List.of(),
-                listVotingRelays().size());
+        slowRelays = findSlowRelays();
         List<Source> fastPeers = peers.stream()
                 .filter(peer -> !slowRelays.contains(peer.address().node()))
                 .toList();
@@ -317,8 +317,7 @@ final class ParentSelector {
         Predicate<Source> sendsBacklog = source -> source.address().equals(parent)
                 && (source.getProgressSeqNo() > log.getHeadSeqNo() || subscriber.isLinkCongested(source.address()));
         boolean parentLate = isLocalParentLate(parent);
-        List<String> slowLogNodes = PeerMonitor.findSlowNodes(
-                logNodes, List.of(), context.getTopology().listLogNodes().size());
+        List<String> slowLogNodes = findSlowLogNodes(logNodes);
         Predicate<Source> isInBestRegion = new LogRegionSelector(context, subscriber)
                 .selectRegion(
                         currentLogNodes.stream()
@@ -358,6 +357,32 @@ final class ParentSelector {
                 .sorted(Comparator.comparing(
                         source -> leaderMissing && !source.status().upstream().reachesLeader()))
                 .toList();
+    }
+
+    /**
+     * Beside a dead relay no report has a majority. This relay then avoids a peer that it reports, which costs at most a second WAN copy,
+     * and yields to a report that it does not return.
+     */
+    private List<String> findSlowRelays() {
+        List<String> ownReport = isVoting() ? slowPeerDetector.listSlowPeers() : List.of();
+        if (!isVoting() || peers.size() != 1) {
+            return PeerMonitor.findSlowNodes(
+                    peers, ownReport, listVotingRelays().size());
+        }
+        Source peer = peers.getFirst();
+        if (ownReport.contains(peer.address().node())) {
+            return List.of(peer.address().node());
+        }
+        return peer.status().upstream().slowPeers().contains(self) ? List.of(self) : List.of();
+    }
+
+    /** If the live log nodes are too few for a majority against one of them, this relay's comparison of their statuses is one more report. */
+    private List<String> findSlowLogNodes(List<Source> liveLogNodes) {
+        int groupSize = context.getTopology().listLogNodes().size();
+        return PeerMonitor.findSlowNodes(
+                liveLogNodes,
+                liveLogNodes.size() - 1 > groupSize / 2 ? List.of() : logNodeMonitor.listSlowPeers(),
+                groupSize);
     }
 
     /** At home, the log nodes share no link, so another may be faster than a parent that is short of CPU. */

@@ -28,7 +28,7 @@ public final class PeerMonitor {
 
     /**
      * Returns the nodes that a majority of a group of {@code groupSize} reports, or that report themselves, unless those are all. One peer's report proves
-     * nothing, because its sender may be the slow node. {@code ownReport} is empty unless the caller is a member.
+     * nothing, because its sender may be the slow node. {@code ownReport} counts as one member's.
      */
     public static List<String> findSlowNodes(List<Source> members, List<String> ownReport, int groupSize) {
         List<String> reported = Stream.concat(

@@ -102,16 +102,26 @@ class SlowNodeTest {
         assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(1_800));
     }
 
-    /** An expected failure: a report of a slow node needs both of its peers. Once it passes, keep only the inner assertion. */
-    @Test
-    void boundsTheLagBesideASlowLogNodeAndADeadOne() {
-        channel.killNode("home-3");
-        slowDownNode("home-1", Slowdown.CPU);
-        runWrites(Duration.ofSeconds(15));
-        Duration lag = recorder.pollMaxLag();
+    @ParameterizedTest
+    @CsvSource({
+        "home-3, home-1, CPU",
+        "home-3, home-2, CPU",
+        "eu-2, eu-1, DELAY",
+        "eu-2, eu-1, HALF_SEND_RATE",
+        "eu-2, eu-3, DELAY",
+        "eu-2, eu-3, HALF_SEND_RATE"
+    })
+    void boundsTheLagBesideASlowNodeAndADeadOne(String deadNode, String slowNode, Slowdown slowdown) {
+        channel.killNode(deadNode);
+        slowDownNode(slowNode, slowdown);
+        runWrites(Duration.ofSeconds(8));
+        long wanBytes = countWanBytes();
+        runWrites(Duration.ofSeconds(7));
 
-        assertThatThrownBy(() -> assertThat(lag).isLessThan(Duration.ofSeconds(3)))
-                .isInstanceOf(AssertionError.class);
+        assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofSeconds(3));
+        assertThat(countWanBytes() - wanBytes)
+                .as("one WAN copy of 350 documents")
+                .isLessThan(360L * SOURCE_BYTES);
     }
 
     /** An expected failure: a log node without a neighbor cannot measure its send rate. Once it passes, keep only the inner assertion. */
