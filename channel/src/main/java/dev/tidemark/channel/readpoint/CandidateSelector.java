@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -228,7 +229,7 @@ final class CandidateSelector {
         }
         // I8: the point waits for each shard of a new generation that a live node is completing.
         if (!readAtPoint && !isRestoredAfterPoint(index) && (advancing || isStarting(shard, generation))) {
-            return Vote.BLOCKS;
+            return !switching && isCreationOverdue(shard) ? Vote.ABSTAINS : Vote.BLOCKS;
         }
         RegionMode mode = existsAtPoint && !table.isShardBehindReadPoint(point, shard) ? regionMode : RegionMode.FRESH;
         Decision decision = Stream.concat(
@@ -278,6 +279,14 @@ final class CandidateSelector {
         return liveReplicas.getOrDefault(shard, Map.of());
     }
 
+    /** A hung disk counts as a failure only after seconds, in which the other indexes of a fresh region must stay fresh. */
+    private boolean isCreationOverdue(ShardId shard) {
+        Set<String> nodes = getReplicas(shard).keySet();
+        return regionMode == RegionMode.FRESH
+                && !nodes.isEmpty()
+                && nodes.stream().allMatch(node -> table.isFirstTickOverdue(node, shard));
+    }
+
     private boolean isStarting(ShardId shard, Generation generation) {
         long failedCount = getReplicas(shard).values().stream()
                 .filter(replica -> replica.getState() == State.FAILED)
@@ -314,14 +323,24 @@ final class CandidateSelector {
             return Vote.LOST;
         }
         // The old point keeps serving until the result of a catch-up can survive the loss of one node. A replica
-        // that has moved elsewhere is not restored, so it never becomes the second copy.
+        // that has moved elsewhere, or whose generation has ended, is not restored, so it never becomes the second
+        // copy.
         boolean awaitsSecondCopy = holders.size() == 1
                 && holders.getFirst().exactFromSeqNo() > point.seqNo()
+                && !hasGenerationEnded(shard)
                 && placedNodes.stream()
                         .map(replicas::get)
                         .anyMatch(replica ->
                                 replica != null && isServingDuringBackfill(replica) && !holders.contains(replica));
         return holders.isEmpty() || awaitsSecondCopy ? Vote.BLOCKS : Vote.HOLDS;
+    }
+
+    private boolean hasGenerationEnded(ShardId shard) {
+        return catalogs.lastEntry()
+                .getValue()
+                .findIndex(shard.indexId())
+                .flatMap(index -> index.findHeldGeneration(region, shard.generation()))
+                .isEmpty();
     }
 
     private boolean isServingDuringBackfill(ReplicaStatus replica) {

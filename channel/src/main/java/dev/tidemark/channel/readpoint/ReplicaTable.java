@@ -23,6 +23,9 @@ final class ReplicaTable {
     /** A replica that has been behind must keep up for this long before the point waits for it again. */
     static final Duration REJOIN_DELAY = Duration.ofSeconds(1);
 
+    /** A fresh region waits this long for the first tick of a new index's replica, which leaves time within the 3 s of lag. */
+    static final Duration FIRST_TICK_TIMEOUT = Duration.ofMillis(1_500);
+
     /** The log is kept this long for a node that is not live, whatever the retention limit. */
     private static final Duration REPORT_RETENTION = Duration.ofMinutes(1);
 
@@ -53,6 +56,9 @@ final class ReplicaTable {
 
     /** Since when each replica has been replaying far behind the point. */
     private final Map<ReplicaId, Long> replayStartNanoTimes = new HashMap<>();
+
+    /** Since when each replica has been reported without a tick. */
+    private final Map<ReplicaId, Long> ticklessNanoTimes = new HashMap<>();
 
     /** The newest tick that any replica of a shard has held, also before a restart, until the point is far past it. */
     private final Map<ShardId, Long> highestTickNumbers = new HashMap<>();
@@ -102,7 +108,10 @@ final class ReplicaTable {
                         new FailurePeriod(now, now),
                         (period, _) -> new FailurePeriod(period.startNanos(), now));
             }
-            if (!replica.heldTicks().isEmpty()) {
+            if (replica.heldTicks().isEmpty()) {
+                ticklessNanoTimes.putIfAbsent(new ReplicaId(node, replica.shard()), now);
+            } else {
+                ticklessNanoTimes.remove(new ReplicaId(node, replica.shard()));
                 highestTickNumbers.merge(
                         replica.shard(), replica.heldTicks().getLast().number(), Math::max);
             }
@@ -142,6 +151,12 @@ final class ReplicaTable {
         return age.multipliedBy(unitNanos).dividedBy(loop.scaleTimeout(unitNanos));
     }
 
+    /** Returns whether the replica has been reported without a tick for {@link #FIRST_TICK_TIMEOUT}. */
+    boolean isFirstTickOverdue(String node, ShardId shard) {
+        Long startNanos = ticklessNanoTimes.get(new ReplicaId(node, shard));
+        return startNanos != null && loop.getNanoTime() - startNanos >= loop.scaleTimeout(FIRST_TICK_TIMEOUT.toNanos());
+    }
+
     /** Returns whether this relay has seen the point move far past every replica of {@code shard}. */
     boolean isShardBehindReadPoint(Tick point, ShardId shard) {
         return isFarBehind(Math.max(firstPointNumber, highestTickNumbers.getOrDefault(shard, 0L)), point);
@@ -159,6 +174,7 @@ final class ReplicaTable {
         leadingSeqNos
                 .keySet()
                 .retainAll(streamReportedReplicas().map(ReplicaStatus::shard).collect(Collectors.toSet()));
+        ticklessNanoTimes.keySet().removeIf(id -> !leadingSeqNos.containsKey(id.shard()));
         for (NavigableMap<Long, Long> history : leadingSeqNos.values()) {
             Long oldestNeeded = history.floorKey(loop.getNanoTime() - MAX_REPLICA_DELAY.toNanos());
             if (oldestNeeded != null) {

@@ -108,6 +108,7 @@ class CandidateSelectorTest {
 
     @Test
     void endsACatchUpOnlyWhenTwoReplicasHaveFinished() {
+        catalogs = seqNo -> findCatalog(seqNo).filter(_ -> seqNo == 1);
         report("index-1", createReplica(1, 0, STREAMING, 9, 3, 9, 10));
         report("index-2", createReplica(1, 0, BACKFILLING, 0, 3));
         simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
@@ -118,6 +119,7 @@ class CandidateSelectorTest {
 
     @Test
     void endsACatchUpWithoutAReplicaThatHasMovedElsewhere() {
+        catalogs = seqNo -> findCatalog(seqNo).filter(_ -> seqNo == 1);
         report("index-1", createReplica(1, 0, STREAMING, 9, 3, 9, 10));
         report("former-holder", createReplica(1, 0, BACKFILLING, 0, 3));
         simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
@@ -370,6 +372,45 @@ class CandidateSelectorTest {
 
         assertThat(selectTickNumber(21)).contains(21L);
         assertThat(createSelector().acceptsProposal(createTick(21))).isTrue();
+    }
+
+    /** No node restores a replica of a generation that the latest catalog lacks. */
+    @Test
+    void endsACatchUpWithoutASecondCopyOfAGenerationThatHasEnded() {
+        reportOtherIndex(POINT, 9);
+        report("index-1", createReplica(1, 0, STREAMING, 8, 3, 9), createReplica(1, 1, STREAMING, 8, 3, 9));
+        report("index-2", createReplica(1, 0, BACKFILLING, 0, 3));
+        simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
+
+        assertThat(selectTickNumber(CUTOVER)).contains(9L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OPENING, false", "STREAMING, false", "OPENING, true"})
+    void passesANewIndexWhoseOnlyReplicaHoldsNoTickUnlessTheRegionCatchesUp(
+            ReplicaStatus.Phase phase, boolean isCatchingUp) {
+        hasOtherIndex = true;
+        catchingUp = isCatchingUp;
+        Catalog served = findCatalog(1).orElseThrow();
+        long creationSeqNo = createTick(CUTOVER).catalogSeqNo();
+        IndexMetadata template = SimulatedRegion.createIndex(1, 1);
+        IndexMetadata created =
+                new IndexMetadata(creationSeqNo, "new", template.generations(), template.activeGenerations(), null);
+        Map<Long, Catalog> catalogsBySeqNo = Map.of(
+                1L,
+                served.withIndexes(List.of(served.getIndex("other"))),
+                creationSeqNo,
+                served.withSeqNo(creationSeqNo).withIndexes(List.of(served.getIndex("other"), created)));
+        catalogs = seqNo -> Optional.ofNullable(catalogsBySeqNo.get(seqNo));
+        Duration interval = Duration.ofMillis(500);
+        for (long remaining = ReplicaTable.FIRST_TICK_TIMEOUT.dividedBy(interval); remaining >= 0; remaining--) {
+            reportOtherIndex(POINT, 21);
+            report(
+                    "index-1",
+                    new ReplicaStatus(new ShardId(creationSeqNo, 1, 0), phase, List.of(), 0, 0, 0, 0, 0, null));
+            assertThat(selectTickNumber(21).isPresent()).isEqualTo(remaining == 0 && !isCatchingUp);
+            simulation.runFor(interval);
+        }
     }
 
     private void reportOtherIndex(long... tickNumbers) {
