@@ -2,9 +2,9 @@
  * The floor that a relay takes from the merge of all three registers (RegisterRecovery, UnprovenMerge).
  *
  * Relays 0 and 1 have published the point 1, which relay 2 lacks. Each relay then keeps running, and so is complete, or restarts without an
- * acknowledgement marker on its own disk, an old one or an empty one. An index node may remember the point. Home's leader may remember a
- * report from before or after it, or none. The region may be cut off, or catch up with home before or after the timeout. Home's position is
- * always a correct floor.
+ * acknowledgement marker on its own disk, an old one or an empty one. An index node may remember the point, and so may a gateway that
+ * kept running. Home's leader may remember a report from before or after it, or none. The region may be cut off, or catch up with home
+ * before or after the timeout. Home's position is always a correct floor.
  *
  * Checked: the region resumes below the point only in a case of LIMIT. After the loss of at most one disk it resumes before it has caught
  * up, if it is cut off or if the leader has a report.
@@ -12,6 +12,7 @@
  * Each flag removes one rule or assumption:
  *   TRUST_MERGE        a merge with fewer than two empty registers is a floor at once
  *   NO_INDEX_WITNESS   the relay ignores the positions of the index nodes
+ *   NO_GATEWAY_WITNESS the relay ignores the positions of the gateways
  *   NO_HOME_WITNESS    the relay ignores the point in the leader's last report
  *   TRUST_NO_REPORT    the timeout also ends the wait for a leader that has no report
  *   NO_TIMEOUT         the relay always waits for home
@@ -28,11 +29,11 @@
 #ifdef NO_LIMIT
 #define LIMIT false
 #else
-#define LIMIT (!served && (cut_off || (report == 0 && !catches_up_in_time)))
+#define LIMIT (!served && !gateway_served && (cut_off || (report == 0 && !catches_up_in_time)))
 #endif
 
 byte disk[3], report;
-bit served, floor;
+bit served, gateway_served, floor;
 bool cut_off, catches_up_in_time, waits_for_home;
 
 init {
@@ -42,6 +43,7 @@ init {
     disk[relay] = kind
   }
   select (kind : 0 .. 1); served = kind;
+  select (kind : 0 .. 1); gateway_served = kind;
   select (kind : 0 .. NO_REPORT); report = kind;
   select (kind : 0 .. 2); cut_off = kind == 0; catches_up_in_time = kind == 1;
   floor = MERGE;
@@ -55,6 +57,9 @@ init {
      waits_for_home = catches_up_in_time;
 #ifndef NO_INDEX_WITNESS
      waits_for_home = waits_for_home || served > floor;
+#endif
+#ifndef NO_GATEWAY_WITNESS
+     waits_for_home = waits_for_home || gateway_served > floor;
 #endif
 #ifndef NO_HOME_WITNESS
      waits_for_home = waits_for_home || (!cut_off && report != NO_REPORT && report > floor);

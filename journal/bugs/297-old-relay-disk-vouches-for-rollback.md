@@ -31,14 +31,31 @@ reported the mismatch afterwards.
 
 **Test.** `ServedHistoryTest.emptyRelaysPassARollbackOnlyOnceEveryIndexNodeHasReportedOrIsDrained`. Its first version passed without the fix, because the last report of a killed index node reached the new relays. No script.
 
-## What remains: both copies of the point are lost
+## A gateway that keeps running
+
+A second reader pointed out that a running gateway knows its last point. It followed the new history too, since the fix of [125](125-gateway-keeps-old-catalog.md).
+
+**Fix** (`GatewayWitness`). A gateway reports the newest point that it has served, with its history, to the voting relays four times a second. They treat it like an index node's: they publish no point of another history, report the mismatch,
+and name the position to home, so a write hold begins, or does not end by itself. The first point after a restore or possible rollback waits up to 3 s from the relay's start for those reports. The gateway also refuses such a point itself, in case it was paused.
+Points within a write hold are exempt, because they answer no read of documents, and `load` needs them.
+
+**Tests.** `models/gateway_witness.pml`; `ServedHistoryTest.takesAnotherHistoryOnlyWithAReseedIfAGatewayHasServedTheLostOne` and `publishesOnlyPointsWithinAWriteHoldIfAGatewayHasServedTheLostHistory`;
+`RegionViewTest.refusesAnotherHistoryBelowAndAboveItsLastPointUntilAReseed`; `readpoint_gateway_follows_restored_history` and `operator_surviving_gateway_keeps_old_catalog`.
+
+**Cost.** A cluster that is emptied on purpose beside a running gateway needs a re-seed, or a restart of that gateway. If home's gateways survive it and have served a write that no region has, `recover` needs the operator to accept that loss.
+
+**Mistakes on the way,** both found on real processes.
+- The first version reported no mismatch during the hold. Home then refused the re-seed.
+- The second began a new hold after a successful `recover`: [1512](1512-second-hold-for-one-loss.md).
+
+## What remains: every copy of the point is lost
 
 If C is then started empty or drained, while B's disk is old, two of three relays have lost their disks, which is outside the fault model. The same holds if the lost history had replaced C, and its successor is down.
 
-In execution 1, everything loses power at position S, and C's disk is destroyed. In execution 2, B and C serve a later delete; then home, B and the index nodes return to their disks of S, and C's disk is destroyed. All disks and
+In execution 1, everything loses power at position S, and C's disk is destroyed. In execution 2, B and C serve a later delete; then every process restarts, home, B and the index nodes return to their disks of S, and C's disk is destroyed. All disks and
 messages that exist afterwards are equal. Execution 1 has one lost disk, which must be survived, so the region answers at S in both.
 
-Likewise, a region whose every disk is empty equals a new one. `ServedHistoryTest.followsAnotherHistoryWithoutAReseedOnceEveryDiskIsLost` is the expected failure. A gateway that kept running could know the lost point, but it keeps no
-history, and refusing on its memory would stop it for good beside a cluster that was emptied on purpose.
+Likewise, a region whose every disk is empty, and whose gateways have restarted, equals a new one. `ServedHistoryTest.followsAnotherHistoryWithoutAReseedOnceEveryDiskIsLost` is the expected failure.
+To the other gateways, one that is paused or cut off equals one that is dead (`NO_LIMIT` in the model). Waiting for it without a limit would stop a region after a power loss with one dead gateway.
 
-**Second reading** of the argument that no fix is possible, by an independent model. Holds if every gateway has restarted. Otherwise a fix is left: a gateway refuses a history that lacks its last point (`ExchangeClient.lastPoint` and its epoch) until a re-seed supersedes it. So the refusal is not "for good"; a restart ends it too.
+**Second reading** of the argument that no fix is possible, by an independent model. Holds if every gateway has restarted.

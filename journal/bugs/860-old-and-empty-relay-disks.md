@@ -12,7 +12,7 @@ The fault model excludes two such disks at once. But `recovery.md` and `backup.m
 
 | what the relay learns | its floor |
 | --- | --- |
-| An index node has served, or home's leader was last told, a later point than the merge | Home's position, however long that takes |
+| An index node or a [running gateway](297-old-relay-disk-vouches-for-rollback.md#a-gateway-that-keeps-running) has served, or home's leader was last told, a later point than the merge | Home's position, however long that takes |
 | The leader has had no report of the region in its term | Home's position, while home answers and [holds no writes](1341-restarted-region-refuses-reads-during-hold.md) |
 | The leader's point is at most the merge, or home does not answer | Home's position for 15 s, then the merge |
 
@@ -21,8 +21,8 @@ Each report says whether its relay has recovered, so that a relay on an old disk
 **Cost.** After a power loss, a region answers once it has caught up, or after 15 s, instead of at once. If home's leader has changed meanwhile, a connected region answers 503 for its whole catch-up.
 Each reply to a probe has one number per region. Restarts with markers cost nothing.
 
-**Tests.** `models/unproven_merge.pml`; `RelayReplacementTest.waitsForTheCatchUpOfAConnectedRegionIfBothHoldersHaveLostThePoint`, `servesNothingInACutOffRegionIfAnIndexNodeKnowsThePointThatBothHoldersHaveLost` and
-`resumesAtTheLastPointAfterAPowerLossWithOneEmptyDisk`; `readpoint_old_and_empty_relay_disks --connected`, also with `--both-old`, on real processes.
+**Tests.** `models/unproven_merge.pml`; `RelayReplacementTest.waitsForTheCatchUpOfAConnectedRegionIfBothHoldersHaveLostThePoint`, `servesNothingInACutOffRegionIfAnIndexNodeKnowsThePointThatBothHoldersHaveLost`, its counterpart for a gateway, and
+`resumesAtTheLastPointAfterAPowerLossWithOneEmptyDisk`; `readpoint_old_and_empty_relay_disks --connected`, also with `--both-old`, and `--running-gateway`, on real processes.
 
 ## Attempts that failed
 
@@ -34,7 +34,7 @@ Each reply to a probe has one number per region. Restarts with markers cost noth
 
 ## What remains: no node that the region reaches knows the point
 
-In execution 1, relay A dies, the region is cut off at point S and loses power, and C's disk is destroyed or kept. In execution 2, B and C go on to serve a later point. Then B and the index nodes return to their disks of S, and C's disk is
+In execution 1, relay A dies, the region is cut off at point S and loses power, and C's disk is destroyed or kept. In execution 2, B and C go on to serve a later point. Then the gateways restart, B and the index nodes return to their disks of S, and C's disk is
 destroyed or returns to S too, while the region is cut off. All disks and messages of the region are equal afterwards. Execution 1 must be answered: the brief says that a region which is behind still answers, and I5 that it does so after a
 power loss. So execution 2 is answered, at S. Any record of the later point is either in the region, and rolled back, or outside, and unreachable.
 
@@ -42,4 +42,4 @@ A connected region has the same two executions if the disks are copies from afte
 
 `RelayReplacementTest.decreasesInACutOffRegionIfBothHoldersHaveLostThePoint`, `NO_LIMIT` in the model, and the script without options are the expected failures.
 
-**Second reading** of the argument that no fix is possible, by an independent model. Holds for a cut-off region whose processes have all restarted. Left to try: a running gateway as a witness, since it keeps its last point but tells no relay, so the other gateways fall; and waiting for home whenever home answers, which was rejected for availability only.
+**Second reading** of the argument that no fix is possible, by an independent model. Holds for a cut-off region whose processes have all restarted. It proposed the gateway as a witness, which is now built. Still not built is waiting for home whenever home answers, which was rejected for availability only: `resumesAtTheLastPointAfterAPowerLossWithOneEmptyDisk` demands the opposite, for the brief's region that is behind.

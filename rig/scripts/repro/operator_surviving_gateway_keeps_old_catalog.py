@@ -2,9 +2,10 @@
 
 Home starts empty, and the operator creates and loads its two indexes again, in another order. The surviving gateway
 then answers a search of one index with the documents of the other. With --control, that gateway is restarted too.
+Otherwise it has served the lost history, so no gateway may answer before a re-seed.
 """
 
-from harness import IS_CONTROL, Cluster, run_reproduction, send_request
+from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from operator_support import (
     LOG_NODES,
     bootstrap_home,
@@ -14,6 +15,7 @@ from operator_support import (
     kill_nodes,
     log_step,
     refresh_region,
+    resume_writes,
     run_membership_command,
     run_reseed,
     start_nodes,
@@ -24,11 +26,13 @@ from operator_support import (
 GATEWAY = "us-east-4"
 
 
-def start_empty_home(cluster: Cluster, nodes: list[str], indexes: list[str], document_count: int) -> None:
-    url = cluster.get_url()
+def start_empty_home(cluster: Cluster, nodes: list[str]) -> None:
     kill_nodes(cluster, nodes)
     start_nodes(cluster, nodes, "--wipe")
-    bootstrap_home(url)
+    bootstrap_home(cluster.get_url())
+
+
+def load_indexes(url: str, indexes: list[str], document_count: int) -> None:
     wait_for_green(url)
     for index in indexes:
         create_index(url, index, {"number_of_replicas": 2})
@@ -45,13 +49,20 @@ def reproduce() -> list[str]:
         run_membership_command(cluster, "add", GATEWAY)
         gateway_url = cluster.get_url(gateway_index=2)
         # Set-up: a new cluster whose cluster.yaml has the dedicated gateway from the first start.
-        start_empty_home(cluster, [*LOG_NODES, GATEWAY], ["listings", "sellers"], 10)
+        start_empty_home(cluster, [*LOG_NODES, GATEWAY])
+        load_indexes(cluster.get_url(), ["listings", "sellers"], 10)
         wait_for_green(gateway_url)
         refresh_region(gateway_url)
 
-        start_empty_home(cluster, [*LOG_NODES, GATEWAY] if IS_CONTROL else LOG_NODES, ["sellers", "listings"], 20)
+        start_empty_home(cluster, [*LOG_NODES, GATEWAY] if IS_CONTROL else LOG_NODES)
+        if not IS_CONTROL:
+            urls = [cluster.get_url(), gateway_url]
+            if wait_until(lambda: any(send_request("GET", f"{url}/listings/_count").status != 503 for url in urls), 15):
+                violations.append("a gateway answers from the new history before a re-seed")
+            run_reseed(cluster.get_url())
+            resume_writes(cluster.get_url())
+        load_indexes(cluster.get_url(), ["sellers", "listings"], 20)
         wait_for_green(gateway_url, 60)
-        run_reseed(cluster.get_url(), check=False)
         search = send_request("GET", f"{gateway_url}/listings/_search?size=2")
         if search.status != 200 or {hit["_source"]["status"] for hit in search.body["hits"]["hits"]} != {"listings"}:
             violations.append(f"with health {get_health(gateway_url)['status']}, /listings/_search gets {search.body}")

@@ -3,7 +3,7 @@
 us-west-1 dies first. The other two relays publish a delete, and then return with an old and an empty disk, while the
 region is cut off. Expected: no read shows the deleted document. With --control, the old disk's `relay` directory is
 deleted, as docs/recovery.md says. With --connected, the region is not cut off, and needs 30 s to catch up. With --both-old, the
-second disk is old too.
+second disk is old too. With --running-gateway, a dedicated gateway has shown the delete, and keeps running.
 """
 
 import os
@@ -19,18 +19,24 @@ from operator_support import (
     log_step,
     refresh_region,
     require_success,
+    run_membership_command,
     start_nodes,
     write_bulk,
 )
 
 NODES = ["us-west-1", "us-west-2", "us-west-3"]
 IS_CONNECTED = "--connected" in sys.argv
+HAS_GATEWAY = "--running-gateway" in sys.argv
 OLD_NODES = NODES[1:] if "--both-old" in sys.argv else NODES[1:2]
 
 
 def reproduce() -> list[str]:
     with Cluster("--regions", 2, "--rtt", "30ms", "--replicas", 2) as cluster:
         home_url, url = cluster.get_url(), cluster.get_url("us-west")
+        if HAS_GATEWAY:
+            cluster.run_local("add", "us-west-4", "--region", "us-west", "--roles", "gateway")
+            run_membership_command(cluster, "add", "us-west-4")
+        witness_url = cluster.get_url("us-west", gateway_index=2) if HAS_GATEWAY else url
         create_index(home_url, "listings", {"number_of_shards": 1})
         if IS_CONNECTED:
             require_success("PUT", f"{home_url}/photos", {"mappings": {"dynamic": False}})
@@ -44,7 +50,7 @@ def reproduce() -> list[str]:
             photos = {f"photo-{number}": {"image": os.urandom(100_000).hex()} for number in range(40)}
             write_bulk(home_url, "photos", photos)
         write_bulk(home_url, "listings", {"sold": None})
-        if not wait_until(lambda: send_request("GET", f"{url}/listings/_doc/sold").status == 404, 60):
+        if not wait_until(lambda: send_request("GET", f"{witness_url}/listings/_doc/sold").status == 404, 60):
             raise RuntimeError("us-west did not show the delete within 60 s")
 
         kill_nodes(cluster, NODES[1:])

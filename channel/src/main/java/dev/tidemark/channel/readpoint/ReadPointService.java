@@ -1,6 +1,7 @@
 package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.channel.readpoint.RegionProtocol.CatalogRequest;
+import dev.tidemark.channel.readpoint.RegionProtocol.GatewayReport;
 import dev.tidemark.channel.readpoint.RegionProtocol.RegionPosition;
 import dev.tidemark.channel.readpoint.RegionProtocol.RegionStatusRequest;
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
@@ -22,6 +23,7 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.protocol.home.CommitPosition;
 import dev.tidemark.protocol.home.HomeClient;
+import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
@@ -69,6 +71,8 @@ public final class ReadPointService implements RelayObserver {
     private final ExchangeClient exchangeClient;
     private final CatalogCache peerCatalogs;
     private final ServedHistoryGuard servedHistories;
+    private final ServedHistoryGuard gatewayHistories;
+    private final long startNanos;
     private final TickTimeline timeline;
     private final RelayProgress logProgress;
     private final RelayProgress pointProgress;
@@ -76,6 +80,8 @@ public final class ReadPointService implements RelayObserver {
     private History history = History.EMPTY;
     private boolean homeReachable;
     private boolean historyMismatch;
+
+    private boolean logEndsInHold;
 
     /** Whether the log ends in a write hold, which no point of this region passes. */
     private boolean pointHeld;
@@ -111,7 +117,9 @@ public final class ReadPointService implements RelayObserver {
         exchangeClient = new ExchangeClient(context);
         peerCatalogs = new CatalogCache(context);
         timeline = new TickTimeline(loop);
-        servedHistories = new ServedHistoryGuard(loop);
+        servedHistories = new ServedHistoryGuard(loop, "index node");
+        gatewayHistories = new ServedHistoryGuard(loop, "gateway");
+        startNanos = loop.getNanoTime();
         logProgress = new RelayProgress(
                 loop,
                 () -> linkStatus.get().syncedSeqNo(),
@@ -157,9 +165,10 @@ public final class ReadPointService implements RelayObserver {
     @Override
     public void onCatalog(Catalog catalog) {
         history = catalog.history();
-        pointHeld =
-                catalog.writeHold() != null && !region.equals(catalog.topology().homeRegion());
+        logEndsInHold = catalog.writeHold() != null;
+        pointHeld = logEndsInHold && !region.equals(catalog.topology().homeRegion());
         servedHistories.observeCatalog(catalog);
+        gatewayHistories.observeCatalog(catalog);
         if (catalog.seqNo() > 0) {
             register.observeVotingSet(catalog.topology().getVotingSet(region));
         }
@@ -172,6 +181,7 @@ public final class ReadPointService implements RelayObserver {
     @Override
     public void onSyncedTick(Tick tick) {
         servedHistories.advanceHead(tick.seqNo());
+        gatewayHistories.advanceHead(tick.seqNo());
         timeline.recordTick(Stage.SYNCED, tick);
         register.advanceSyncedTick(tick);
         maybeStartTimers();
@@ -211,6 +221,11 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void registerHandlers() {
+        context.endpoint().onMessage(GatewayReport.class, loop, (sender, report) -> {
+            register.getUnprovenMerge()
+                    .addServedPosition(sender, report.served().seqNo());
+            gatewayHistories.acceptPosition(sender.node(), report.served());
+        });
         context.endpoint().onMessage(PointProposal.class, loop, (sender, proposal) -> {
             proposer.addPeerProposal(sender.node(), proposal);
             proposeCandidate();
@@ -264,7 +279,9 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private RegionPosition acceptReport(String node, ReplicaReport report) {
-        register.getUnprovenMerge().addServedPosition(node, report.served().seqNo());
+        register.getUnprovenMerge()
+                .addServedPosition(
+                        new Address(node, Role.INDEX), report.served().seqNo());
         if (!servedHistories.acceptPosition(node, report.served())) {
             throw ApiException.unavailable(
                     "relay [" + context.node().name() + "] has another history than index node [" + node + "]");
@@ -315,22 +332,37 @@ public final class ReadPointService implements RelayObserver {
                                 .allMatch(replicas::isLive))) {
             return;
         }
-        proposer.negotiateTick(history).ifPresent(candidate -> {
+        proposer.negotiateTick(history).filter(this::isAcceptedByGateways).ifPresent(candidate -> {
             timeline.recordTick(Stage.OPENED, candidate.tick());
             exchangedSinceProbe = true;
             runExchange(candidate);
         });
     }
 
+    /** The recovery commands need a point within the write hold, at which no document is read. */
+    private boolean isAcceptedByGateways(EpochTick candidate) {
+        return !gatewayHistories.hasConflict()
+                || store.findCatalog(candidate.tick().catalogSeqNo())
+                        .filter(catalog -> catalog.writeHold() != null)
+                        .isPresent();
+    }
+
     /**
-     * After two lost registers, only an index node can know a point of a history that home has lost. So a relay that has not voted
-     * proposes the first point after a restore or a possible rollback only once every active index node has reported.
+     * After two lost registers, only an index node or a gateway can know a point of a history that home has lost. So a relay that has not voted
+     * proposes the first point after a restore or a possible rollback only once every active index node has reported. A stopped gateway
+     * knows nothing, so the wait for the gateways has a timeout, and applies to every relay.
      */
     private boolean awaitsServedPositions() {
-        return !store.getDurableState().voted()
-                && !register.getPointEpoch()
-                        .hasPassedRestores(history, register.getSyncedTick().seqNo())
-                && servedHistories.awaitsReports(context.getTopology().listActiveNodes(region, Role.INDEX));
+        if (register.getPointEpoch()
+                .hasPassedRestores(history, register.getSyncedTick().seqNo())) {
+            return false;
+        }
+        boolean awaitsGateways =
+                loop.getNanoTime() - startNanos < loop.scaleTimeout(GatewayWitness.REPORT_TIMEOUT.toNanos())
+                        && !gatewayHistories.hasReports(context.getTopology().listActiveNodes(region, Role.GATEWAY));
+        return awaitsGateways
+                || (!store.getDurableState().voted()
+                        && servedHistories.awaitsReports(context.getTopology().listActiveNodes(region, Role.INDEX)));
     }
 
     private void runExchange(EpochTick candidate) {
@@ -400,7 +432,9 @@ public final class ReadPointService implements RelayObserver {
                     "the history of home differs from that of region [{}]; the region serves its old state until 'tidemark reseed'",
                     region);
         }
-        historyMismatch = mismatch;
+        // Within a write hold, a gateway's conflict blocks no point, but home accepts a re-seed only after a report of
+        // it.
+        historyMismatch = mismatch || gatewayHistories.hasConflict();
         homeReseedSeqNo = position.history().reseedSeqNo();
         homeReachable = !mismatch;
         register.getUnprovenMerge().addHomeReply(position.reportedPointSeqNos().get(region), !mismatch && !pointHeld);
@@ -414,9 +448,10 @@ public final class ReadPointService implements RelayObserver {
         }
     }
 
-    /** Returns whether an index node or a peer's register has a point that the history of this relay's log lacks. */
+    /** Returns whether an index node, a gateway or a peer's register has a point that the history of this relay's log lacks. */
     private boolean hasServedOtherHistory() {
         return servedHistories.hasConflict()
+                || (gatewayHistories.hasConflict() && !logEndsInHold)
                 || register.getPointEpoch()
                         .conflictsWith(history, register.getSyncedTick().seqNo());
     }
@@ -428,6 +463,7 @@ public final class ReadPointService implements RelayObserver {
         }
         readiness.probeNodes(logProgress.getRequiredSeqNo());
         servedHistories.discardInactiveNodes(context.getTopology().listActiveNodes(region, Role.INDEX));
+        gatewayHistories.discardInactiveNodes(context.getTopology().listActiveNodes(region, Role.GATEWAY));
         // Home gives no floor during a mismatch, and accepts a re-seed only after a report of it.
         if (register.isRecovered() || historyMismatch) {
             RegionStatus status = getRegionStatus();
@@ -462,11 +498,13 @@ public final class ReadPointService implements RelayObserver {
 
     private List<History.Position> listHeldPositions(RegionStatus status) {
         PointEpoch point = register.getPointEpoch();
-        return Stream.concat(
-                        Stream.of(
+        return Stream.of(
+                        List.of(
                                 history.findPosition(status.link().receivedSeqNo()),
                                 new History.Position(point.seqNo(), point.epochId())),
-                        servedHistories.listServedPositions().stream())
+                        servedHistories.listServedPositions(),
+                        gatewayHistories.listServedPositions())
+                .flatMap(List::stream)
                 .distinct()
                 .toList();
     }

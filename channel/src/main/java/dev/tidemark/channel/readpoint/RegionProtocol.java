@@ -2,6 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public final class RegionProtocol {
             return RegionPosition.class;
         }
     }
+
+    /** See {@link GatewayWitness}. A relay of release 0.4.0 drops it. */
+    record GatewayReport(ServedPosition served) implements Message {}
 
     record RegionPosition(Tick point, Tick latestTick) {}
 

@@ -175,7 +175,7 @@ final class RegisterRecovery {
         if (minReadSeqNo > getRegisterSeqNo()) {
             LOG.info(
                     "no two acknowledgement markers prove the read point {}. This relay votes once the region has caught up with home, or"
-                            + " after {} s if no index node knows a later point, and home is unreachable or confirms this one",
+                            + " after {} s if no index node or gateway knows a later point, and home is unreachable or confirms this one",
                     getRegisterSeqNo(),
                     UnprovenMerge.TIMEOUT.toSeconds());
         }

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares a relay's log with the read points that the region's index nodes have served. A relay that was empty or
- * behind the end of a backup can have followed a restored home. Until a re-seed it must neither direct those nodes,
+ * Compares a relay's log with the read points that the region's nodes of one role have served. A relay that was empty or
+ * behind the end of a backup can have followed a restored home. Until a re-seed it must neither direct such index nodes,
  * which would discard their replicas, nor publish a point. Confined to the loop.
  */
 final class ServedHistoryGuard {
@@ -22,6 +22,7 @@ final class ServedHistoryGuard {
     private static final Duration INACTIVE_NODE_TIMEOUT = Duration.ofSeconds(10);
 
     private final EventLoop loop;
+    private final String roleName;
     private final Map<String, Long> reportNanosByNode = new TreeMap<>();
     private final Map<String, ServedPosition> positionsByNode = new TreeMap<>();
     private final Set<String> conflictingNodes = new TreeSet<>();
@@ -29,8 +30,9 @@ final class ServedHistoryGuard {
     private History history = History.EMPTY;
     private long headSeqNo;
 
-    ServedHistoryGuard(EventLoop loop) {
+    ServedHistoryGuard(EventLoop loop, String roleName) {
         this.loop = loop;
+        this.roleName = roleName;
     }
 
     void observeCatalog(Catalog catalog) {
@@ -59,6 +61,10 @@ final class ServedHistoryGuard {
                         && !activeNodes.contains(entry.getKey()));
         positionsByNode.keySet().retainAll(reportNanosByNode.keySet());
         conflictingNodes.retainAll(reportNanosByNode.keySet());
+    }
+
+    boolean hasReports(List<String> nodes) {
+        return positionsByNode.keySet().containsAll(nodes);
     }
 
     boolean awaitsReports(List<String> nodes) {
@@ -90,7 +96,8 @@ final class ServedHistoryGuard {
             conflictingNodes.remove(node);
         } else if (conflictingNodes.add(node)) {
             LOG.error(
-                    "index node [{}] has served seq_no {} of another history than this relay's; it keeps its data until 'tidemark reseed'",
+                    "{} [{}] has served seq_no {} of another history than this relay's; the region does not follow that log until 'tidemark reseed'",
+                    roleName,
                     node,
                     position.seqNo());
         }

@@ -2,7 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.catalog.History;
 
-/** The newest read point that an index node has learnt, and the history to which it belongs. */
+/** The newest read point that an index node or a gateway has learnt, and the history to which it belongs. */
 record ServedPosition(History history, long seqNo) {
     static final ServedPosition NONE = new ServedPosition(History.EMPTY, 0);
 

@@ -1,6 +1,7 @@
 package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.Address;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of a merge with fewer than two complete registers. Both holders of the last point may have old or empty disks, so home's
  * position is the safe bound. A region that is cut off or far behind must answer after a power loss too, so the result becomes a bound
- * after {@link #TIMEOUT}, unless an index node or home knows a later point. {@code models/unproven_merge.pml} checks the rules.
+ * after {@link #TIMEOUT}, unless an index node, a gateway or home knows a later point. {@code models/unproven_merge.pml} checks the rules.
  *
  * <p>Only the first evidence of each source counts, because a later one may name a point that the peers have published since. Confined to
  * the loop.
@@ -23,7 +24,7 @@ final class UnprovenMerge {
     private record HomeEvidence(@Nullable Long pointSeqNo) {}
 
     private final EventLoop loop;
-    private final Map<String, Long> servedSeqNosByNode = new HashMap<>();
+    private final Map<Address, Long> servedSeqNosByNode = new HashMap<>();
     private @Nullable HomeEvidence homeEvidence;
     private @Nullable Long mergedSeqNo;
     private long deadlineNanos;
@@ -37,8 +38,8 @@ final class UnprovenMerge {
         restartTimeout();
     }
 
-    void addServedPosition(String indexNode, long seqNo) {
-        servedSeqNosByNode.putIfAbsent(indexNode, seqNo);
+    void addServedPosition(Address witness, long seqNo) {
+        servedSeqNosByNode.putIfAbsent(witness, seqNo);
     }
 
     /** Without a {@code reportedPointSeqNo}, the disks may have any age, so the timeout does not end while home can give a bound. */

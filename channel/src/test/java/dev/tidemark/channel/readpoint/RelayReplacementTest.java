@@ -179,6 +179,20 @@ class RelayReplacementTest {
         assertThat(countReads(Duration.ofSeconds(40))).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesNothingInACutOffRegionIfAGatewayKnowsThePointThatBothHoldersHaveLost(boolean areBothOld) {
+        restartWithOldHolder(areBothOld);
+        region.connected = false;
+        region.startWitness(OUTDATED_GATEWAY, highestRead);
+        assertThat(countReads(Duration.ofSeconds(40))).isZero();
+
+        region.connected = true;
+        INDEX_NODES.forEach(region::startIndexNode);
+        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
     /** The stalled replicas never reach home's position, as during a backfill. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -6,6 +6,7 @@ import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.LegacyEpochs;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
@@ -72,7 +73,7 @@ class ServedHistoryTest {
         assertThat(region.reportedStatuses.getLast().link().needsReseed()).isEqualTo(!isDrained);
     }
 
-    /** An expected failure: no disk of the region knows the lost history, as in a new region. Once it passes, expect the mismatch. */
+    /** An expected failure: no disk and no running gateway of the region knows the lost history, as in a new region. Once it passes, expect the mismatch. */
     @Test
     void followsAnotherHistoryWithoutAReseedOnceEveryDiskIsLost() {
         loseRelaysAndSecondIndexNode();
@@ -84,6 +85,60 @@ class ServedHistoryTest {
                 .isNotEmpty()
                 .allMatch(view -> view.point().seqNo() > 0);
         assertThat(region.reportedStatuses.getLast().link().needsReseed()).isFalse();
+    }
+
+    @Test
+    void takesAnotherHistoryOnlyWithAReseedIfAGatewayHasServedTheLostOne() {
+        loseEveryDiskBesideAGateway();
+        region.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(region.views.values()).allMatch(view -> view.point().equals(Tick.ZERO));
+        assertThat(region.reportedStatuses.getLast().link().needsReseed()).isTrue();
+
+        long reseedSeqNo = region.getCommittedTick().seqNo();
+        restartRelaysEmpty(region.homeHistory.withReseedSeqNo(reseedSeqNo));
+        restartIndexNodes();
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.views.values())
+                .isNotEmpty()
+                .allMatch(view -> view.point().seqNo() > reseedSeqNo);
+        assertThat(region.reportedStatuses.getLast().link().historyMismatch()).isFalse();
+    }
+
+    @Test
+    void publishesOnlyPointsWithinAWriteHoldIfAGatewayHasServedTheLostHistory() {
+        loseEveryDiskBesideAGateway();
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.writing = false;
+        Tick tickBeforeHold = region.getCommittedTick();
+        Catalog held = region.catalog.withSeqNo(tickBeforeHold.seqNo() + 1).withWriteHold(WriteHold.WITHOUT_BACKUP);
+        region.observersByRelay.values().forEach(relay -> relay.onCatalog(held));
+        region.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(region.views.values())
+                .isNotEmpty()
+                .allMatch(view -> view.point().equals(Tick.ZERO));
+        assertThat(region.reportedStatuses.getLast().link().needsReseed()).isTrue();
+
+        region.catalog = region.catalog.withWriteHold(WriteHold.WITHOUT_BACKUP);
+        SimulatedRegion.RELAYS.forEach(relay -> region.network.getProcess(relay).kill());
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(region.views.values()).allMatch(view -> view.point().equals(tickBeforeHold));
+        assertThat(region.heldPositions)
+                .contains(new History.Position(SimulatedRegion.createTick(20).seqNo(), 7));
+    }
+
+    /** The gateway reaches the new relays only after a second, as if its connections were in their backoff. */
+    private void loseEveryDiskBesideAGateway() {
+        region.startWitness("gateway-1", SimulatedRegion.createTick(20));
+        region.network.setPartition((from, _) -> from.equals("gateway-1"));
+        loseRelaysAndSecondIndexNode();
+        region.indexDisks.remove("index-1");
+        region.startIndexNode("index-1");
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.network.setPartition((_, _) -> false);
     }
 
     private void loseRelaysAndSecondIndexNode() {

@@ -67,6 +67,7 @@ final class SimulatedRegion {
     final Map<String, Long> reportedPointSeqNos = new HashMap<>();
     final Set<String> failedDiskNodes = new HashSet<>();
     List<String> reportedDownNodes = List.of();
+    List<History.Position> heldPositions = List.of();
     final Map<String, SimulatedDisk> indexDisks = new TreeMap<>();
 
     /** The catalogs after the first, which differ only in the topology. */
@@ -191,6 +192,13 @@ final class SimulatedRegion {
         return new ExchangeClient(network.startRole(name, Role.GATEWAY, Settings.DEFAULTS));
     }
 
+    /** Starts a gateway that has served {@code point} of the current catalog. */
+    void startWitness(String name, Tick point) {
+        GatewayWitness.start(network.startRole(name, Role.GATEWAY, Settings.DEFAULTS))
+                .createPointCheck()
+                .accept(point, catalog);
+    }
+
     void startIndexNode(String name) {
         RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
         RegionLink link = RelayRegionLink.start(
@@ -233,6 +241,7 @@ final class SimulatedRegion {
                         reportedPointSeqNos.put(REGION, report.status().point().seqNo());
                     }
                     reportedDownNodes = report.downNodes();
+                    heldPositions = report.heldPositions();
                 }
                 if (connected
                         && admitsRelays

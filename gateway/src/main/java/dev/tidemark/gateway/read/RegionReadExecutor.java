@@ -2,9 +2,11 @@ package dev.tidemark.gateway.read;
 
 import dev.tidemark.channel.readpoint.CatalogCache;
 import dev.tidemark.channel.readpoint.ExchangeClient;
+import dev.tidemark.channel.readpoint.GatewayWitness;
 import dev.tidemark.channel.readpoint.ObservedPoint;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.RegionStatusPoller;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.settings.GatewaySettings;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +45,17 @@ public final class RegionReadExecutor implements RegionReader {
         metrics = ReadMetrics.registerMeters(context.metrics());
         catalogs = new CatalogCache(context);
         ExchangeClient exchangeClient = new ExchangeClient(context, catalogs::clearCatalogs);
+        GatewayWitness witness = GatewayWitness.start(context);
         exchanges = new ExchangeBatcher<>(
-                context.loop(),
-                dispatcher,
-                context.settings().get(GatewaySettings.READ_BATCH_INTERVAL),
-                () -> ReadMetrics.timeFuture(
-                                context.loop(), metrics.exchange(), exchangeClient.readAndAdvancePoint(Tick.ZERO))
-                        .thenCompose(point -> {
-                            observeLag(point.findLagMs(context.loop().getNanoTime()), home);
-                            return createSession(point);
-                        }));
+                context.loop(), dispatcher, context.settings().get(GatewaySettings.READ_BATCH_INTERVAL), () -> {
+                    BiConsumer<Tick, Catalog> pointCheck = witness.createPointCheck();
+                    return ReadMetrics.timeFuture(
+                                    context.loop(), metrics.exchange(), exchangeClient.readAndAdvancePoint(Tick.ZERO))
+                            .thenCompose(point -> {
+                                observeLag(point.findLagMs(context.loop().getNanoTime()), home);
+                                return createSession(point, pointCheck);
+                            });
+                });
         router = new ReplicaRouter(context);
         reachability = new IndexNodeReachability(context);
         statusPoller = RegionStatusPoller.start(context, status -> {
@@ -106,10 +110,12 @@ public final class RegionReadExecutor implements RegionReader {
         return ReadMetrics.timeFuture(context.loop(), metrics.pointWait(), exchanges.requestPoint());
     }
 
-    private CompletableFuture<ScatterSession> createSession(ObservedPoint point) {
-        return catalogs.fetchCatalog(point.tick().catalogSeqNo())
-                .thenApply(catalog -> new ScatterSession(
-                        context, router, new ReadGroup(), hedgeTimer, retryBudget, metrics, point, catalog));
+    private CompletableFuture<ScatterSession> createSession(ObservedPoint point, BiConsumer<Tick, Catalog> pointCheck) {
+        return catalogs.fetchCatalog(point.tick().catalogSeqNo()).thenApply(catalog -> {
+            pointCheck.accept(point.tick(), catalog);
+            return new ScatterSession(
+                    context, router, new ReadGroup(), hedgeTimer, retryBudget, metrics, point, catalog);
+        });
     }
 
     /** Returns the point of {@code session} with its freshness at this moment. */

@@ -1,9 +1,11 @@
 package dev.tidemark.gateway.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.WriteHold;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,11 +18,24 @@ class RegionViewTest {
     void discardsThePointAndTheCatalogOfALostHistory() {
         long lostSeqNo = openSession().getWatermark();
 
-        Catalog replacement = region.replaceHistory();
+        Catalog replacement = region.replaceHistory(WriteHold.WITHOUT_BACKUP);
 
         ScatterSession session = openSession();
         assertThat(session.getCatalog()).isEqualTo(replacement);
         assertThat(session.getWatermark()).isLessThan(lostSeqNo);
+    }
+
+    @Test
+    void refusesAnotherHistoryBelowAndAboveItsLastPointUntilAReseed() {
+        long lostSeqNo = openSession().getWatermark();
+
+        region.replaceHistory(null);
+        assertThatThrownBy(this::openSession).hasMessageContaining("has served seq_no " + lostSeqNo);
+        region.simulation.runFor(Duration.ofSeconds(5));
+        assertThatThrownBy(this::openSession).hasMessageContaining("has served seq_no " + lostSeqNo);
+
+        Catalog reseeded = region.reseed();
+        assertThat(openSession().getCatalog()).isEqualTo(reseeded);
     }
 
     @Test

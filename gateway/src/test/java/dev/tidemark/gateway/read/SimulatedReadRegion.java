@@ -232,10 +232,18 @@ final class SimulatedReadRegion {
     }
 
     /** Returns the first catalog of another history, which repeats the positions from the beginning. */
-    Catalog replaceHistory() {
+    Catalog replaceHistory(@Nullable WriteHold hold) {
         catalog = Catalog.create(
-                1, History.EMPTY.appendEpoch(EPOCH_ID + 1, 1), catalog.topology(), List.of(), Settings.DEFAULTS);
+                        1, History.EMPTY.appendEpoch(EPOCH_ID + 1, 1), catalog.topology(), List.of(), Settings.DEFAULTS)
+                .withWriteHold(hold);
         point = new Tick(1, 1, 1);
+        return catalog;
+    }
+
+    /** Moves the point to a new catalog with a re-seed, and returns that. */
+    Catalog reseed() {
+        catalog = catalog.withHistory(catalog.history().withReseedSeqNo(point.seqNo() + 1));
+        setWriteHold(null);
         return catalog;
     }
 

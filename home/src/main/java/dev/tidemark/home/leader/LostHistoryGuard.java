@@ -28,6 +28,7 @@ public final class LostHistoryGuard {
     private final RegionMonitor regions;
     private final LongSupplier unusedSeqNo;
     private boolean checked;
+    private long highestLostSeqNo = -1;
 
     /** {@code unusedSeqNo} returns the position of the wall clock, or 0 if the term is not to skip any. */
     LostHistoryGuard(Proposer proposer, RegionMonitor regions, LongSupplier unusedSeqNo) {
@@ -39,6 +40,16 @@ public final class LostHistoryGuard {
     /** Returns the microseconds since 1970, which grow faster than any log. */
     public static long computeUnusedSeqNo(Instant now) {
         return ChronoUnit.MICROS.between(Instant.EPOCH, now.isBefore(MAX_CLOCK) ? now : MAX_CLOCK);
+    }
+
+    /** Takes a position that a region holds or has served, and that home's history lacks. */
+    void addLostPosition(History.Position position) {
+        highestLostSeqNo = Math.max(highestLostSeqNo, position.seqNo());
+    }
+
+    /** Returns the highest lost position of this term's reports, or -1. The log of a relay that reports it may follow home. */
+    long getHighestLostSeqNo() {
+        return highestLostSeqNo;
     }
 
     /** Must precede each write of the term. */

@@ -55,9 +55,11 @@ final class LostWriteDetector {
             return;
         }
         long lostSeqNo = regions.findLostSeqNo();
-        if (lostSeqNo >= Math.max(catalog.knownLossSeqNo(), catalog.history().reseedSeqNo())) {
-            long knownLossSeqNo =
-                    History.computeUnusedSeqNo(lostSeqNo, term.clockSeqNo().getAsLong());
+        if (Math.min(lostSeqNo, guard.getHighestLostSeqNo())
+                >= Math.max(catalog.knownLossSeqNo(), catalog.history().reseedSeqNo())) {
+            long knownLossSeqNo = History.computeUnusedSeqNo(
+                    Math.max(lostSeqNo, guard.getHighestLostSeqNo()),
+                    term.clockSeqNo().getAsLong());
             // The later records are above knownLossSeqNo, so their loss begins another hold.
             Catalog next = catalog.withSeqNo(Math.max(knownLossSeqNo, proposer.getNextSeqNo()))
                     .withKnownLossSeqNo(knownLossSeqNo);

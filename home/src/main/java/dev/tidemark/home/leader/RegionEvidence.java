@@ -42,6 +42,9 @@ final class RegionEvidence {
 
     void addReport(RegionReport report) {
         reportsByRelay.put(report.status().relayNode(), report);
+        if (report.status().link().needsReseed()) {
+            listLostPositions(report).forEach(guard::addLostPosition);
+        }
     }
 
     Catalog recordLoad(WriteHoldEditor editor, RecordLoadedExportRequest request) {

@@ -121,6 +121,26 @@ class LostWriteDetectorTest {
         assertRefused(sendWrite());
     }
 
+    /** The relay's log follows home, and only a position that its region has served is lost. */
+    @Test
+    void beginsOneHoldForALostPositionThatARegionHasServed() {
+        sendServedPosition(new History.Position(500, -1));
+        assertRefused(sendWrite());
+        home.call(new ReleaseWriteHoldRequest());
+
+        sendServedPosition(new History.Position(500, -1));
+        assertSaved(sendWrite());
+    }
+
+    private void sendServedPosition(History.Position served) {
+        long seqNo = home.getApplied().seqNo();
+        LinkStatus link = new LinkStatus(null, "us", List.of(), seqNo, 0, 0, 0, true);
+        RegionStatus status = new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
+        List<History.Position> positions =
+                List.of(home.getApplied().catalog().history().findPosition(seqNo), served);
+        home.call(new RegionReport(status, 0, List.of(), Map.of(), 0, positions, false));
+    }
+
     private void startAfterRollback() {
         home.simulation.runFor(Duration.ofSeconds(1));
         AppliedState saved = home.getApplied();

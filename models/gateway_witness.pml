@@ -1,0 +1,70 @@
+/*
+ * A gateway that has served a history which home and every disk of its region have lost (GatewayWitness, ReadPointService).
+ *
+ * Home's new history has the positions BEFORE_HOLD, IN_HOLD and AFTER_HOLD, and the operator may re-seed at any time. The relays publish any
+ * position of their log. The gateway is reachable, so that it reports before the relays' timeout, or is paused for any time. A second gateway
+ * has restarted, and knows nothing. No document is read within the hold.
+ *
+ * Checked: before the re-seed, the first gateway reads no document of the new history, and the second none unless the first was paused. The
+ * relays can publish a position within the hold, which the recovery commands need, and one after the re-seed.
+ *
+ * Each flag removes one rule or assumption:
+ *   NO_REPORT_WAIT       the relays publish before a gateway can have reported
+ *   NO_GATEWAY_CHECK     the gateway accepts every published point
+ *   NO_CANDIDATE_CHECK   while their log ends in the hold, the relays also publish the positions before it
+ *   NO_HOLD_EXEMPTION    the gateway's report also blocks the positions within the hold
+ *   NO_LIMIT             marks the limit: nothing tells the second gateway what a paused one has served
+ */
+#define BEFORE_HOLD 1
+#define IN_HOLD 2
+#define AFTER_HOLD 3
+#define RESEEDED 4
+#define HAS_LOST_DOCUMENTS(position) (position == BEFORE_HOLD || position == AFTER_HOLD)
+
+#ifdef NO_REPORT_WAIT
+#define HAS_WAITED true
+#else
+#define HAS_WAITED (reported || paused)
+#endif
+#if defined(NO_CANDIDATE_CHECK)
+#define IS_EXEMPT(position) (log_end == IN_HOLD)
+#elif defined(NO_HOLD_EXEMPTION)
+#define IS_EXEMPT(position) false
+#else
+#define IS_EXEMPT(position) (log_end == IN_HOLD && position == IN_HOLD)
+#endif
+#define MAY_PUBLISH(position) (HAS_WAITED && (!reported || IS_EXEMPT(position) || position == RESEEDED))
+#ifdef NO_GATEWAY_CHECK
+#define GATEWAY_READS (point != IN_HOLD)
+#else
+#define GATEWAY_READS (point == RESEEDED)
+#endif
+#ifdef NO_LIMIT
+#define LIMIT false
+#else
+#define LIMIT paused
+#endif
+
+byte log_end = BEFORE_HOLD, point, candidate;
+bool paused, reported;
+
+init {
+  if
+  :: paused = true
+  :: skip
+  fi;
+  do
+  :: d_step { log_end < RESEEDED -> log_end++ }
+  :: reported = true
+  :: atomic {
+       select (candidate : BEFORE_HOLD .. log_end);
+       if
+       :: candidate > point && MAY_PUBLISH(candidate) -> point = candidate
+       :: else
+       fi
+     }
+  :: d_step { GATEWAY_READS -> assert(!HAS_LOST_DOCUMENTS(point)) }
+  :: assert(!HAS_LOST_DOCUMENTS(point) || LIMIT)
+  :: assert(!reported || HAS_LOST_DOCUMENTS(log_end) || MAY_PUBLISH(log_end))
+  od
+}
