@@ -30,3 +30,12 @@ loss. Making the point wait would trade an outage after two faults for a broken 
 3,000 writes behind at the kill. It needs 30 s to reach the published point, and any earlier answer would lower the watermark. Only a lower `write.min_rate` prevents that.
 
 The other case is a choice, not a limit. A copy at 450 of 1,000 writes/s that has paused for 120 s would catch up in 13 minutes if all writers were held to 29% of their rate. `CatchUpLimitTest` demands that they are not.
+
+## Two proposals, refuted by reading
+
+A reviewer disputed the argument, because `write.min_rate` is a setting. Neither of the two fixes was built, and this refutation has had no second reader.
+
+- **A lower floor for a shard's second copy.** It works above that floor: it is the script's `--low-min-rate`. For any floor F above 0, a copy slower than F still falls behind. With F = 0, one copy that barely advances stops the writes of all five
+  regions, although every read is still served. In the script, it would limit a cluster that is sized for 30,000 writes/s to 100. Both break the documented rate that home always admits, after one fault, to shorten an outage that takes two.
+- **Replacing the slow copy from its peer's files.** The script has two index nodes, and the files would cross the link that is too slow for the stream. With a third node, a replacement would bound the time of exposure to its delay plus the copy, and
+  would be worth building. A loss of the current copy within that time still stops the reads, so the bug would remain.

@@ -25,3 +25,12 @@ store nothing more, with a saved write at position 10 that it lacks, and let B h
 One of these must yield, or A's answer. A stale answer under the new watermark would be wrong, and would meet a `min_watermark` without its write. A watermark for each
 index would break the second promise. Holding B back would let one full disk stop a whole region. So A refuses, as if its nodes were dead. Keeping A's writes in memory
 only delays this until the heap is full; a retry already does so until its first flush. Two voting relays on full disks likewise count as two dead ones.
+
+## Three proposals
+
+A reviewer disputed the argument, because it assumes that the shard cannot be served elsewhere. This answer has had no second reader.
+
+- **A replica on a node with space.** Home does that after `placement.replace_after`, for a node that counts as down. It bounds the outage, but a copy takes time, and there may be no such node.
+- **Forwarding the shard's reads to another region.** A read needs exactly this region's tick. Another region keeps a tick only for seconds around its own point, and may be behind or unreachable, or not exist. A region that forwards
+  also no longer survives the loss of its link. Not built.
+- **Reserving disk for the live stream.** `DiskBudget` does that against the node's own merges and rebuilds. A reserve is finite, so the stream, or another program's files, fills it in the end.

@@ -36,3 +36,13 @@ processes. They must therefore act alike. An answer at 6 is right in the first r
 The second run could be excluded only by never letting a relay without a witness vote while a peer is down. A relay cannot tell a move from a reboot, so
 one dead relay and one reboot would then stop a *connected* region without any bound. Otherwise, whatever lifetime a witness has, such a relay
 must wait as long: the 30 s only divide the cost between the two cases. The script without `--connected` shows this limit. `--force-recovery` ends it.
+
+## Two proposals, refuted by reading
+
+A reviewer disputed the argument with two fixes. Neither was built, and this refutation has had no second reader.
+
+- **A durable witness in a second store.** In run 2, nothing on R's first machine changes while R runs elsewhere, so any store on that machine is equal in both runs. P is stopped meanwhile, so its stores are equal too. Q is dead and home is
+  cut off. A store that could differ is thus a fourth voter of the region. The same goes for a running gateway or index node: it can show that 6 is too low, but never that it is high enough, because another gateway may have served 8.
+- **A stored machine id.** It tells a reboot from a move, so a relay that has moved, or is empty, could be made to wait for *both* peers. That excludes run 2, and a marker would never need to expire. But it needs ids that no two machines share, which
+  cloned images and containers break, and a shared id then lowers the watermark silently. It also stops a connected region without a bound after one dead relay and one replaced disk, which today costs 31 s. That is two faults, where this bug takes four.
+  As a setting, it is the operator's assertion that `--force-recovery` already makes.
