@@ -9,7 +9,6 @@ import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 
 /**
@@ -24,7 +23,7 @@ public final class GatewayWitness {
     static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
 
     private final RoleContext context;
-    private final AtomicReference<ServedPosition> served = new AtomicReference<>(ServedPosition.NONE);
+    private volatile ServedPosition served = ServedPosition.NONE;
 
     private GatewayWitness(RoleContext context) {
         this.context = context;
@@ -41,7 +40,7 @@ public final class GatewayWitness {
      * records them, or throws status 503. It ignores a point within a write hold, at which no document is read.
      */
     public BiConsumer<Tick, Catalog> createPointCheck() {
-        ServedPosition previous = served.get();
+        ServedPosition previous = served;
         return (point, catalog) -> {
             if (catalog.writeHold() != null) {
                 return;
@@ -52,14 +51,18 @@ public final class GatewayWitness {
                         + context.node().region()
                         + "] lacks; it answers once the region has caught up or is re-seeded");
             }
-            served.accumulateAndGet(
-                    new ServedPosition(catalog.history(), point.seqNo()),
-                    (current, next) -> next.seqNo() > current.seqNo() ? next : current);
+            raisePosition(new ServedPosition(catalog.history(), point.seqNo()));
         };
     }
 
+    private synchronized void raisePosition(ServedPosition position) {
+        if (position.seqNo() > served.seqNo()) {
+            served = position;
+        }
+    }
+
     private void sendReports() {
-        GatewayReport report = new GatewayReport(served.get());
+        GatewayReport report = new GatewayReport(served);
         for (String relay :
                 context.getTopology().listVotingRelays(context.node().region())) {
             context.endpoint().send(new Address(relay, Role.RELAY), Lane.CONTROL, report);
