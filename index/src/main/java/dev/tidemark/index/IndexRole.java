@@ -95,7 +95,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                                     }
                                 })
                         .reportSearchDelay(scheduler.getReadQueue()::getRecentDelayMicros)
-                        .reportDiskUsage(() -> diskUsage.withFailed(diskProbe.hasFailed())));
+                        .reportDiskUsage(() -> diskUsage.withFailed(diskUsage.failed() || diskProbe.hasFailed())));
         pollDiskUsage(context, diskExecutor);
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
         ShardStatsService statsService = new ShardStatsService(replicas, storage, diskExecutor);

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.index.store.DiskPressure;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -92,9 +93,23 @@ final class DiskBudget {
                 : DiskPressure.NONE;
     }
 
+    /** A disk on which the largest replica cannot flush counts as full, so that home moves the replicas. */
+    DiskUsage createUsage(long replicaBytes, long largestReplicaBytes) {
+        long free = freeBytes.getAsLong();
+        return new DiskUsage(
+                replicaBytes,
+                largestReplicaBytes,
+                free - computeReserveBytes(),
+                free < computeFlushBytes(largestReplicaBytes));
+    }
+
+    private long computeFlushBytes(long shardBytes) {
+        return Math.min(shardBytes / 10, computeReserveBytes() / 4);
+    }
+
     /** Throws unless a tenth of {@code shardBytes}, or a quarter of the reserve, is free. */
     void checkFlush(long shardBytes) throws IOException {
-        long requiredBytes = Math.min(shardBytes / 10, computeReserveBytes() / 4);
+        long requiredBytes = computeFlushBytes(shardBytes);
         long free = freeBytes.getAsLong();
         if (free < requiredBytes) {
             throw new IOException("the disk is almost full: a shard of " + shardBytes + " bytes needs " + requiredBytes

@@ -177,8 +177,7 @@ public final class LuceneNodeStorage implements NodeStorage {
                 .filter(child -> SHARD_DIRECTORY_NAME.matcher(child.getName()).matches())
                 .mapToLong(LuceneNodeStorage::measureBytes)
                 .summaryStatistics();
-        return new DiskUsage(
-                sizes.getSum(), Math.max(0, sizes.getMax()), measureFreeBytes() - diskBudget.computeReserveBytes());
+        return diskBudget.createUsage(sizes.getSum(), Math.max(0, sizes.getMax()));
     }
 
     /** Unlike {@link Files#walk}, it tolerates concurrent deletes. */

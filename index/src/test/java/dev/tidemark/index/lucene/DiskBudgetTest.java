@@ -83,6 +83,14 @@ class DiskBudgetTest {
     }
 
     @Test
+    void reportsADiskAsFullIfItsLargestReplicaCannotFlush() {
+        freeBytes = 20;
+
+        assertThat(space.createUsage(950, 900).failed()).isTrue();
+        assertThat(space.createUsage(950, 50).failed()).isFalse();
+    }
+
+    @Test
     void abortsAMergeThatIsLargerThanTheDisk() {
         assertThatThrownBy(() -> startsAtOnce(2 * totalBytes)).isInstanceOf(MergePolicy.MergeAbortedException.class);
     }
