@@ -32,7 +32,8 @@ A reviewer disputed the argument, because it assumes that the shard cannot be se
 
 - **A replica on a node with space.** Home does that after `placement.replace_after`, for a node that counts as down. It bounds the outage, but a copy takes time, and there may be no such node.
   Checking this showed a gap, which is fixed: a node counted as down only under 8 MB free, but a large replica stops flushing at up to 256 MB, and so stayed there for good. Its node now counts as down too
-  (`DiskBudgetTest.reportsADiskAsFullIfItsLargestReplicaCannotFlush`, `readpoint_nearly_full_disk_keeps_replica`). The cost is that such a node's other duties move as well.
+  (`DiskBudgetTest.reportsADiskAsFullIfItsLargestReplicaCannotFlush`). The cost is that such a node's other duties move as well.
+  The gap is by reading. A script could not hold a tmpfs between 8 and 15 MB free beside the shard's own writes: the replica stayed with 38 MB free, and moved with none, both as before.
 - **Forwarding the shard's reads to another region.** A read needs exactly this region's tick. Another region keeps a tick only for seconds around its own point, and may be behind or unreachable, or not exist. A region that forwards
   also no longer survives the loss of its link. Not built.
 - **Reserving disk for the live stream.** `DiskBudget` does that against the node's own merges and rebuilds. A reserve is finite, so the stream, or another program's files, fills it in the end.

@@ -10,4 +10,4 @@
 
 **Cost.** A new index whose shard needs over 1.5 s to open answers 503 until then, instead of 404.
 
-**Tests.** `CandidateSelectorTest.passesANewIndexWhoseOnlyReplicaHoldsNoTickUnlessTheRegionCatchesUp`; `readpoint_restore_beside_hung_disk_stalls_region --create`.
+**Tests.** `CandidateSelectorTest.passesANewIndexWhoseOnlyReplicaHoldsNoTickUnlessTheRegionCatchesUp`; `readpoint_restore_beside_hung_disk_stalls_region --create`, with 1.3 s of lag in one run. Only the unit test was seen to fail without the fix.

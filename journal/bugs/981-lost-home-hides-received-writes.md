@@ -16,3 +16,6 @@
 The writes that are still on the link when home fails stay invisible in either design.
 
 **Test.** `readpoint_lost_home_hides_received_writes`, which is expected to fail.
+
+**A third design,** also only by reading. Home ends every batch with a minor tick, which repeats the last tick's number, and a replica opens one only after a second of silence, or if it is the point. Every point is then a record of the log, so I5 holds,
+and no further reader is opened under load. It needs a new record format under a cluster version, takes one position per batch, and sends every idle shard a frame for each batch unless the relays hold those back. It is the one to try next.
