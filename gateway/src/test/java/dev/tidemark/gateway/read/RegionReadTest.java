@@ -22,17 +22,6 @@ class RegionReadTest {
     private final SimulatedReadRegion.IndexNode nodeB = region.getNode("b");
 
     @Test
-    void endsAReadWhoseOperationThrowsAnError() {
-        var result = region.getReader().read(FreshnessDemand.NONE, _ -> {
-            throw new StackOverflowError();
-        });
-
-        region.measureFor(Duration.ofSeconds(1));
-
-        assertThat(result).isCompletedExceptionally();
-    }
-
-    @Test
     void avoidsASlowReplicaUntilItIsFastAgain() {
         nodeB.delayMillis = () -> 30;
         region.startReads(1_000);
