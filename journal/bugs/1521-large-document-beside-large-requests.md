@@ -19,3 +19,15 @@ That document and that bulk now pass.
 The document must either wait for those, which stalls the region, or be indexed in parts through the disk. Neither has been tried.
 
 **Tests.** `OversizedBuffersTest.largeRequestsAreRefusedWhileADocumentTakesMuchOfTheHeap`. Only the script covers the release of fields and the end of a bulk. It is expected to fail.
+
+## Without that document
+
+`--no-nested-tokens` ran once, on four cores that other processes shared. No node ended, and no request got 500, but the script failed:
+
+| round | maximum lag | small writes without a response | live heap of the three nodes, MB |
+| --- | --- | --- | --- |
+| Before | | | 67, 70, 74 |
+| 1 | 7.5 s | 9 of 134 | 194, 215, 195 |
+| 2 | 1.9 s | 6 of 83 | 223, 212, 248 |
+
+None of this has been analysed. The lag and the missing responses need a run on cores of their own. The heap may hold the catalogs of the changed synonyms, which three bounded caches keep; a leak is not excluded.
