@@ -9,7 +9,9 @@
  * any old node, from any node that has that history. A node compares it with its catalog, so one without a catalog is fenced once it has
  * applied the log again. The old group's positions may skip to the clock, and so pass those of the new group.
  *
- * Checked: the new group is never fenced, even with a late clock, if it has heard of the old group's restore; an old node is fenced at its
+ * The new group may stop at any time. A region passes its history on while it runs, and afterwards only if it had ended its write hold.
+ *
+ * Checked: a group that has stopped during its hold fences no node afterwards; the new group is never fenced, even with a late clock, if it has heard of the old group's restore; an old node is fenced at its
  * first contact with the new history; and no node serves the old group after that contact.
  *
  * Not covered: a crash between the first catalog of a restored group and the flush that it starts. That node is fenced once it has
@@ -23,6 +25,7 @@
  *   NO_GOSSIP_FENCE  only the leader's message fences a node
  *   SEQ_NO_FIRST     the gossip carries a history only to a node with a lower position
  *   CLOCK_RANK       the rank is the clock, whatever restore the new group has heard of
+ *   ADOPTS_HELD      a region takes the snapshot of a restore during its hold
  */
 #define UNKNOWN 255
 #define HAS(set, n) (((set) >> (n)) & 1)
@@ -50,6 +53,7 @@
 #endif
 
 byte rank[3] = 1, stored_rank[3] = FIRST_STORED_RANK, committed_rank = 1, new_rank = UNKNOWN, clock = 1, old_seq_no = 1;
+bool held = true, stopped, region_adopted;
 byte fenced, contacted, informed, n;  /* three bit sets, and a node */
 
 init {
@@ -86,11 +90,19 @@ init {
           new_rank = committed_rank + 1
 #endif
 #endif
-       :: new_rank != UNKNOWN ->  /* the leader's fence */
+       :: new_rank != UNKNOWN && !stopped -> held = false
+       :: new_rank != UNKNOWN -> stopped = true
+#ifdef ADOPTS_HELD
+       :: new_rank != UNKNOWN && !stopped -> region_adopted = true
+#else
+       :: new_rank != UNKNOWN && !stopped && !held -> region_adopted = true
+#endif
+       :: new_rank != UNKNOWN && !stopped ->  /* the leader's fence */
           contacted = contacted | (1 << n);
           fenced = (IS_REPLACED(n) -> fenced | (1 << n) : fenced);
           assert(HAS(fenced, n))
-       :: new_rank != UNKNOWN ->  /* the gossip, over any route */
+       :: new_rank != UNKNOWN && (!stopped || region_adopted) ->  /* the gossip, over any route */
+          assert(!(stopped && held));
           contacted = contacted | (1 << n);
           informed = (IS_GOSSIPED -> informed | (1 << n) : informed);
           fenced = (IS_GOSSIP_FENCED(n) -> fenced | (1 << n) : fenced);

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -24,6 +26,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TopologyGossipTest {
@@ -156,23 +159,19 @@ class TopologyGossipTest {
         assertThat(newHome.findReplacingTopology("c")).isEmpty();
     }
 
-    /**
-     * An expected failure if {@code isAbandoned}: the last catalog of b precedes the backup, so b takes the restore as its own, and spreads
-     * it. Once that case passes, expect no replacement in it.
-     */
+    /** The last catalog of b precedes the backup. Node a reaches only b, and only after c has stopped, unless {@code isRunning}. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void tellsTheOldHomeOfARestoreThatNoRegionFollows(boolean isAbandoned) {
+    @CsvSource({"true, true, true", "true, false, false", "false, false, true"})
+    void tellsTheOldHomeOfARestoreUnlessItWasAbandonedDuringItsHold(
+            boolean holdsWrites, boolean isRunning, boolean isFenceExpected) {
         network.setPartition((source, destination) -> source.equals("a") || destination.equals("a"));
         Membership oldHome = startNode("a", OLD_HOME, disk);
         oldHome.observeHomeCatalog(createCatalog(3, ORIGINAL_HISTORY, OLD_HOME));
         Membership region = startNode("b", OLD_HOME, new SimulatedDisk());
         region.observeCatalog(createCatalog(3, ORIGINAL_HISTORY, OLD_HOME));
-        startNode("c", NEW_HOME, new SimulatedDisk())
-                .observeHomeCatalog(createCatalog(101, RESTORED_HISTORY, NEW_HOME));
-        simulation.runFor(Duration.ofSeconds(3));
+        startRestoredHome(NEW_HOME, holdsWrites);
         assertThat(region.getTopology().listLogNodes()).contains("c");
-        if (isAbandoned) {
+        if (!isRunning) {
             network.getProcess("c").kill();
             simulation.runFor(Duration.ofSeconds(1));
         }
@@ -181,7 +180,38 @@ class TopologyGossipTest {
                 (source, destination) -> Set.of("a", "c").equals(Set.copyOf(List.of(source, destination))));
         simulation.runFor(Duration.ofSeconds(10));
 
-        assertThat(oldHome.findReplacingTopology("a")).contains(NEW_HOME);
+        assertThat(oldHome.findReplacingTopology("a").isPresent()).isEqualTo(isFenceExpected);
+        assertThat(region.getTopology().listLogNodes().contains("a")).isEqualTo(holdsWrites);
+        assertThat(oldHome.getHighestResumeSeqNo()).isEqualTo(RESTORED_HISTORY.resumeSeqNo());
+    }
+
+    /** Node d is no peer of a restored log node. At {@code catalogSeqNo} 6, its catalog conflicts with the restored history. */
+    @ParameterizedTest
+    @ValueSource(longs = {3, 6})
+    void tellsAGatewayOfAnotherRegionTheRestoredLogNodes(long catalogSeqNo) {
+        NodeSpec gateway = createNodeSpec("d", "eu", Role.GATEWAY);
+        Topology original = OLD_HOME.withNodes(List.of(OLD_LOG_NODE, RELAY, gateway));
+        Catalog catalog = createCatalog(catalogSeqNo, ORIGINAL_HISTORY, original);
+        startNode("b", original, disk).observeCatalog(catalog);
+        Membership membership = startNode("d", original, new SimulatedDisk());
+        membership.observeCatalog(catalog);
+
+        startRestoredHome(NEW_HOME.withNodes(List.of(OLD_LOG_NODE, RELAY, gateway, NEW_LOG_NODE)), true);
+
+        assertThat(membership.getTopology().listLogNodes()).contains("c");
+    }
+
+    /** Runs node c for 3 s with the catalog that the restore has written, and for 3 s with that of its first leader. */
+    private void startRestoredHome(Topology topology, boolean holdsWrites) {
+        History.Epoch restoreEpoch = new History.Epoch(2, 5, EpochCause.RESTORE);
+        History history = new History(List.of(ORIGINAL_HISTORY.epochs().getFirst(), restoreEpoch));
+        WriteHold hold = holdsWrites ? WriteHold.WITHOUT_BACKUP : null;
+        Membership membership = startNode("c", topology, new SimulatedDisk());
+        membership.observeHomeCatalog(createCatalog(6, history, topology).withWriteHold(hold));
+        simulation.runFor(Duration.ofSeconds(3));
+        History resumed = history.appendEpoch(3, 7).withResumeSeqNo(RESTORED_HISTORY.resumeSeqNo());
+        membership.observeHomeCatalog(createCatalog(101, resumed, topology).withWriteHold(hold));
+        simulation.runFor(Duration.ofSeconds(3));
     }
 
     @Test

@@ -44,7 +44,12 @@ public final class TopologyGossip {
     }
 
     /** {@code snapshot} is present if it has a later position or a later restore than the requester's. */
-    record TopologyResponse(long knownSeqNo, @Nullable Snapshot snapshot, int featureVersion, long resumeSeqNo) {}
+    record TopologyResponse(
+            long knownSeqNo,
+            @Nullable Snapshot snapshot,
+            int featureVersion,
+            long resumeSeqNo,
+            long highestResumeSeqNo) {}
 
     /** {@code forwarded} is set if {@code snapshot} is not the sender's own. */
     record TopologyUpdate(Snapshot snapshot, boolean forwarded) implements Message {}
@@ -116,7 +121,8 @@ public final class TopologyGossip {
                     own.seqNo(),
                     isAhead(own, request.knownSeqNo(), request.resumeSeqNo()) ? own : null,
                     BUILD_NUMBER,
-                    own.history().resumeSeqNo()));
+                    own.history().resumeSeqNo(),
+                    context.membership().getHighestResumeSeqNo()));
         });
         context.endpoint()
                 .onMessage(
@@ -217,6 +223,7 @@ public final class TopologyGossip {
                     }
                     reachedPeers.add(peer.name());
                     membership.getVersions().observeBuildNumber(peer.name(), response.featureVersion());
+                    membership.observeResumeSeqNo(response.highestResumeSeqNo());
                     if (response.snapshot() != null) {
                         receiveSnapshot(response.snapshot(), false);
                     }
@@ -231,18 +238,25 @@ public final class TopologyGossip {
     }
 
     /**
-     * A node that still has a replaced history may be the only route to its log nodes, so it forwards the restored one. No node repeats
-     * a forwarded snapshot, which would keep an abandoned restore in circulation. Thread-safe.
+     * A node that still has a replaced history may be the only route to its log nodes, so it forwards the restored one. A voting relay also
+     * forwards it to its region, whose other nodes may know no restored log node. No node repeats a forwarded snapshot, which would keep an
+     * abandoned restore in circulation. Thread-safe.
      */
     private void receiveSnapshot(Snapshot received, boolean forwarded) {
         Snapshot own = membership.getSnapshot();
         if (!forwarded && received.replacesHistoryOf(own)) {
+            Topology topology = own.topology();
+            NodeSpec local = context.node();
             List<String> restoredLogNodes = received.topology().listLogNodes();
-            own.topology().listLogNodes().stream()
-                    .filter(node -> !restoredLogNodes.contains(node))
-                    .map(node -> getAddress(own.topology().getNode(node)))
-                    .forEach(address ->
-                            context.endpoint().send(address, Lane.CONTROL, new TopologyUpdate(received, true)));
+            boolean informsRegion = topology.listVotingRelays(local.region()).contains(local.name());
+            topology.nodes().stream()
+                    .filter(node -> !restoredLogNodes.contains(node.name())
+                            && (topology.servesAs(node, Role.LOG)
+                                    || (informsRegion
+                                            && node.region().equals(local.region())
+                                            && !node.name().equals(local.name()))))
+                    .forEach(node -> context.endpoint()
+                            .send(getAddress(node), Lane.CONTROL, new TopologyUpdate(received, true)));
         }
         membership.offerSnapshot(received);
     }

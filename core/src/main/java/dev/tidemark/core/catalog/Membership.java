@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
@@ -13,8 +14,20 @@ import java.util.stream.Stream;
 
 /** The newest topology that a node has seen: its configuration's, until it learns that of a catalog. Thread-safe. */
 public final class Membership {
-    /** The topology of the catalog at {@code seqNo} of {@code history}; at 0, that of a configuration file. */
-    public record Snapshot(long seqNo, History history, Topology topology) {
+    /**
+     * The topology of the catalog at {@code seqNo} of {@code history}; at 0, that of a configuration file.
+     *
+     * @param holdsWrites whether that catalog has a {@link WriteHold}; false from release 0.4.0
+     */
+    public record Snapshot(
+            long seqNo,
+            History history,
+            Topology topology,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean holdsWrites) {
+        public Snapshot(long seqNo, History history, Topology topology) {
+            this(seqNo, history, topology, false);
+        }
+
         public boolean conflictsWith(Snapshot other) {
             return history.conflictsWith(seqNo, other.history, other.seqNo);
         }
@@ -60,6 +73,7 @@ public final class Membership {
 
     private Consumer<Catalog> catalogListener = _ -> {};
     private long observedSeqNo;
+    private long highestResumeSeqNo;
 
     public Membership(Topology configuredTopology) {
         this(configuredTopology, _ -> true);
@@ -154,7 +168,12 @@ public final class Membership {
 
     /** Returns the highest {@link History#resumeSeqNo} that this node has seen in any history. */
     public synchronized long getHighestResumeSeqNo() {
-        return latestRestoreSnapshot.history().resumeSeqNo();
+        return highestResumeSeqNo;
+    }
+
+    /** Takes another node's {@link #getHighestResumeSeqNo}. That fences no node, and only ranks a later restore above it. */
+    public synchronized void observeResumeSeqNo(long seqNo) {
+        highestResumeSeqNo = Math.max(highestResumeSeqNo, seqNo);
     }
 
     /**
@@ -204,7 +223,7 @@ public final class Membership {
     }
 
     /**
-     * Takes a snapshot from the disk or from another node, if it is a newer one of the same history. Of another history it
+     * Takes a snapshot from the disk or from another node, if it is a newer one of the same history. Of another history, and of a tentative restore, it
      * takes only the log nodes, because a region must reach the leader of a restored home to report the mismatch. It takes nothing of
      * a replaced history.
      */
@@ -214,19 +233,35 @@ public final class Membership {
             return;
         }
         boolean isLater = offered.seqNo() > snapshot.seqNo();
-        if (isLater && !snapshot.conflictsWith(offered)) {
+        if (isLater && !snapshot.conflictsWith(offered) && !isTentativeRestore(offered)) {
             replaceSnapshot(offered);
         } else if (!hasHomeCatalog && (isLater || offered.replacesHistoryOf(snapshot))) {
             topology = topology.addLogNodes(offered.topology());
         }
     }
 
+    /**
+     * Returns whether {@code offered} continues this node's history with a restore that an operator can still abandon. A node that took it
+     * would fence the old home at any later time. Only a node that lacks the current voting relays needs more of it than the log nodes.
+     */
+    private boolean isTentativeRestore(Snapshot offered) {
+        Topology own = snapshot.topology();
+        return offered.holdsWrites()
+                && snapshot.seqNo() > 0
+                && snapshot.seqNo() >= offered.history().reseedSeqNo()
+                && snapshot.seqNo() < offered.history().findRestoreSeqNo(offered.seqNo() + 1)
+                && own.listRegions().stream()
+                        .allMatch(region -> own.listVotingRelays(region)
+                                .equals(offered.topology().listVotingRelays(region)));
+    }
+
     private void recordRestore(Snapshot observed) {
+        observeResumeSeqNo(observed.history().resumeSeqNo());
         latestRestoreSnapshot = BinaryOperator.maxBy(RESTORE_ORDER).apply(latestRestoreSnapshot, observed);
     }
 
     private static Snapshot createSnapshot(Catalog catalog) {
-        return new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());
+        return new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology(), catalog.writeHold() != null);
     }
 
     private void replaceSnapshot(Snapshot replacement) {
