@@ -34,3 +34,6 @@ messages in both, and the newer home differs.
 **Limits.** Old log nodes that are emptied and bootstrapped again are fenced too, although their group is the newer one.
 
 **Second reading** of the argument that no fix is possible, by an independent model. Holds for two restores without a hold, as in the script. Left to try for the default: a group that is still in its hold has saved no client's write, and yields to one that has ended its own. It must commit that in its log, so that the decision cannot change.
+
+That was not built. The two groups have the same states when the one in its hold is the newer: a home that was itself restored is cut off, and is replaced. The new restore would then yield, and the cut-off home would keep taking writes after the contact, which [904](904-fence-takes-only-direct-link.md) forbids.
+Instead, the gossip now carries the highest restore that any node has heard of, so one running node that knows of the first restore suffices, whatever its catalog.

@@ -40,7 +40,10 @@ public sealed interface RestoredTopology {
         }
     }
 
-    /** The nodes of the backup, and the configured log nodes of {@code region}. All other log nodes become spares, which the leader fences. */
+    /**
+     * The nodes of the backup, and the configured log nodes of {@code region}. All other log nodes become spares, which the leader fences. So
+     * do the backup's voting log nodes of {@code region}, if it has enough others: they hold the replaced history, and would never vote.
+     */
     record NewHome(String region) implements RestoredTopology {
         @Override
         public Topology createTopology(Topology saved, Topology configured) {
@@ -59,6 +62,14 @@ public sealed interface RestoredTopology {
             Topology topology = saved.withHomeRegion(region)
                     .withNodes(Stream.concat(saved.nodes().stream(), addedNodes).toList())
                     .withLogMembership(new LogMembership(spareNodes, null));
+            List<String> formerMembers = saved.listActiveNodes(region, Role.LOG);
+            if (topology.listActiveNodes(region, Role.LOG).size() - formerMembers.size()
+                    >= Topology.MIN_LOG_NODE_COUNT) {
+                topology = topology.withLogMembership(new LogMembership(
+                        Stream.concat(spareNodes.stream(), saved.listNodes(region, Role.LOG).stream())
+                                .toList(),
+                        null));
+            }
             List<String> logNodes = topology.listActiveNodes(region, Role.LOG);
             if (logNodes.size() < Topology.MIN_LOG_NODE_COUNT) {
                 throw new IllegalArgumentException(

@@ -254,6 +254,26 @@ class BackupTest {
                 .hasMessageContaining("no region [ap]");
     }
 
+    @Test
+    void makesTheVotingLogNodesOfANewHomeSparesIfItHasThreeOthers() {
+        Topology saved = addLogNodes(TestTopology.TOPOLOGY, "eu-4");
+        RestoredTopology newHome = new RestoredTopology.NewHome("eu");
+
+        assertThat(newHome.createTopology(saved, addLogNodes(saved, "eu-5", "eu-6", "eu-7"))
+                        .listLogNodes())
+                .containsExactly("eu-5", "eu-6", "eu-7");
+        assertThat(newHome.createTopology(saved, addLogNodes(saved, "eu-5", "eu-6"))
+                        .listLogNodes())
+                .containsExactly("eu-4", "eu-5", "eu-6");
+    }
+
+    private static Topology addLogNodes(Topology topology, String... names) {
+        Stream<NodeSpec> addedNodes = Stream.of(names)
+                .map(name -> new NodeSpec(name, "eu", List.of(Role.LOG), "127.0.0.1", 0, 0, 0, Map.of()));
+        return topology.withNodes(
+                Stream.concat(topology.nodes().stream(), addedNodes).toList());
+    }
+
     private static Catalog readCatalog(Path nodeDirectory) {
         try (DocumentStore store = openStore(nodeDirectory.resolve("store"))) {
             return store.getState().catalog();
