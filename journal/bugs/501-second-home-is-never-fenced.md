@@ -48,5 +48,6 @@ The fence stops the second home on contact, and keeps its writes for an export. 
 **Second reading** of the argument that no fix is possible, by an independent model. Holds for disks that name no other region, and for at most two other regions. With three or more, as in the brief, the poll can require two regions. That survives one stale region and one lost one.
 
 **That fix.** If the stored topology has three or more other regions, two must answer after the 5 s. Tests: `STALE_REGION REQUIRED_REGION_COUNT=2` in the model, and `TopologyGossipTest.pollsTwoOfThreeRegionsAfterTheTimeout`.
+The poll now also asks each region through those that have answered (`pollsARegionThroughAnotherIfTheDirectLinkIsCut`). So cut links alone do not delay it, and a stale region can lead it to a current one.
 It widens [948](948-reboot-during-cut-stops-writes.md): a home that reboots now also waits if it reaches exactly one of three or more regions, by any route. That takes the loss of at least two regions beside the reboot, and loses no write.
 Requiring all but one would survive more stale regions, but in five regions two lost ones would then stop writes. Regions that only `cluster.yaml` names do not count towards the three, since one that has yet to start and one that is lost would stop writes.

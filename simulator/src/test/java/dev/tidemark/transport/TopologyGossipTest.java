@@ -325,6 +325,20 @@ class TopologyGossipTest {
         assertThat(results).containsOnly(moved);
     }
 
+    @Test
+    void pollsARegionThroughAnotherIfTheDirectLinkIsCut() {
+        Topology original = new Topology("east", List.of(OLD_LOG_NODE, RELAY, createNodeSpec("c", "west", Role.RELAY)));
+        Topology moved = original.withLogMembership(new LogMembership(List.of("a"), null));
+        network.setPartition((from, to) -> Set.of("a", "c").equals(Set.copyOf(List.of(from, to))));
+        startNode("b", original, new SimulatedDisk()).observeCatalog(createCatalog(9, 1, original));
+        startNode("c", original, new SimulatedDisk()).observeCatalog(createCatalog(20, 1, moved));
+
+        List<Topology> results = startPolling(original);
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(results).containsOnly(moved);
+    }
+
     /** Returns the growing list of the results of a poll by node a, whose disk has {@code stored}. */
     private List<Topology> startPolling(Topology stored) {
         RoleContext context = createContext("a", stored, disk);

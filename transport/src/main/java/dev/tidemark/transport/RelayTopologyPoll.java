@@ -1,7 +1,6 @@
 package dev.tidemark.transport;
 
 import dev.tidemark.core.catalog.Membership.Snapshot;
-import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.transport.TopologyGossip.TopologyResponse;
 import java.time.Duration;
@@ -28,7 +27,7 @@ public final class RelayTopologyPoll {
     private static final int MIN_REGION_COUNT_FOR_TWO_ANSWERS = 3;
 
     private final RoleContext context;
-    private final Set<String> pendingRelays = new HashSet<>();
+    private final Set<Address> pendingAddresses = new HashSet<>();
     private final Map<String, TopologyResponse> responsesByRelay = new HashMap<>();
     private @Nullable Long startNanos;
 
@@ -56,10 +55,7 @@ public final class RelayTopologyPoll {
         boolean answered = votingSets.stream().allMatch(this::hasQuorum)
                 || (nowNanos - startNanos >= ALL_REGIONS_TIMEOUT.toNanos()
                         && knownSets.stream().filter(this::hasQuorum).count() >= requiredRegionCount);
-        votingSets.stream()
-                .flatMap(List::stream)
-                .flatMap(relay -> context.membership().findDialableNode(relay).stream())
-                .forEach(this::maybeSendRequest);
+        votingSets.forEach(relays -> sendRequests(relays, votingSets));
         if (!answered) {
             return Optional.empty();
         }
@@ -82,17 +78,32 @@ public final class RelayTopologyPoll {
         return responses.size() == relays.size() || 2 * nonEmptyCount > relays.size();
     }
 
-    private void maybeSendRequest(NodeSpec node) {
-        String relay = node.name();
-        if (responsesByRelay.containsKey(relay) || !pendingRelays.add(relay)) {
+    /** Asks {@code relays} directly, and through each other region that has answered, since only the direct link may be cut. */
+    private void sendRequests(List<String> relays, List<List<String>> votingSets) {
+        Stream<List<String>> indirectRoutes = votingSets.stream()
+                .filter(others -> !others.equals(relays))
+                .flatMap(others ->
+                        others.stream().filter(responsesByRelay::containsKey).limit(1))
+                .map(List::of);
+        for (List<String> route :
+                Stream.concat(Stream.of(List.<String>of()), indirectRoutes).toList()) {
+            relays.stream()
+                    .flatMap(relay -> context.membership().findDialableNode(relay).stream())
+                    .forEach(node ->
+                            maybeSendRequest(new Address(node.name(), TopologyGossip.getGossipRole(node), route)));
+        }
+    }
+
+    private void maybeSendRequest(Address address) {
+        if (responsesByRelay.containsKey(address.node()) || !pendingAddresses.add(address)) {
             return;
         }
-        var _ = TopologyGossip.requestTopology(context, node, 0, 0)
+        var _ = TopologyGossip.requestTopology(context, address, 0, 0)
                 .whenCompleteAsync(
                         (response, _) -> {
-                            pendingRelays.remove(relay);
+                            pendingAddresses.remove(address);
                             if (response != null) {
-                                responsesByRelay.put(relay, response);
+                                responsesByRelay.put(address.node(), response);
                             }
                         },
                         context.loop());

@@ -200,13 +200,9 @@ public final class TopologyGossip {
     }
 
     static CompletableFuture<TopologyResponse> requestTopology(
-            RoleContext context, NodeSpec peer, long knownSeqNo, long resumeSeqNo) {
+            RoleContext context, Address peer, long knownSeqNo, long resumeSeqNo) {
         return context.endpoint()
-                .call(
-                        getAddress(peer),
-                        Lane.CONTROL,
-                        new TopologyRequest(knownSeqNo, BUILD_NUMBER, resumeSeqNo),
-                        TIMEOUT);
+                .call(peer, Lane.CONTROL, new TopologyRequest(knownSeqNo, BUILD_NUMBER, resumeSeqNo), TIMEOUT);
     }
 
     private static Address getAddress(NodeSpec peer) {
@@ -215,7 +211,8 @@ public final class TopologyGossip {
 
     private void exchangeTopology(NodeSpec peer) {
         Snapshot own = membership.getSnapshot();
-        var _ = requestTopology(context, peer, own.seqNo(), own.history().resumeSeqNo())
+        var _ = requestTopology(
+                        context, getAddress(peer), own.seqNo(), own.history().resumeSeqNo())
                 .whenComplete((response, failure) -> {
                     if (failure != null) {
                         reachedPeers.remove(peer.name());
