@@ -26,8 +26,8 @@ A region that was removed before a backup and added again after it cannot report
 
 **Rejected.** Removing such a member in the merge: its replicas and its vote must move first, which needs reports that a held home lacks.
 
-**Tests.** `MembershipTest.revokesANodeThatWasRemovedBeforeTheUpgrade`, `CatalogRecoveryTest.repeatsTheRemovalOfANode` and `revokesNoVotingRelayThatTheRegionNeeds`; `security_restore_returns_access_to_removed_node` on real processes.
+**Tests.** `MembershipTest.revokesANodeThatWasRemovedBeforeTheUpgrade`, `CatalogRecoveryTest.repeatsTheRemovalOfANode` and `revokesALogNodeOnlyIfAMajorityWorksWithoutIt`; `security_restore_returns_access_to_removed_node` on real processes.
 
-**Still open.** Two kinds of member regain access: the backup's voting log nodes, and the nodes of a region that has since lost two of its three voting relays, or was removed. The manual has the operator start such nodes under their old names,
+**Still open.** Two kinds of member regain access: the log nodes that work in the restored group, and the nodes of a region that has since lost two of its three voting relays, or was removed. The manual has the operator start such nodes under their old names,
 and they then have the same certificate as the removed ones. Refusing them could leave home without a majority, and so without a way to undo the refusal. `recover` names them and exits with 1, and they have access until they are removed again.
-Home's log nodes also accept every such name between the restore and `recover`. `CatalogRecoveryTest.repeatsTheRemovalOfALogNode` is the expected failure. Left to try: revoke a log node once the leader has seen a majority work without it.
+Home's log nodes also accept every such name between the restore and `recover`. `CatalogRecoveryTest.repeatsTheRemovalOfTwoVotingRelays` is the expected failure. Left to try: let `recover` repeat the replacements of voting relays and the removal of a region, so that the old names are not needed.

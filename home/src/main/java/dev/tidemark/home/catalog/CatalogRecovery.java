@@ -124,32 +124,39 @@ public final class CatalogRecovery {
         if (!home.supports(survivor.clusterVersion())) {
             next = next.withClusterVersion(survivor.clusterVersion());
         }
-        next = putEntries(next.withTopology(repeatRevocations()), entries, copiedIds);
+        next = putEntries(next, entries, copiedIds);
         return next.withSeqNo(home.seqNo()).equals(home) ? home : next;
     }
 
-    /** A node that the lost history has removed stays without access, unless it is a member that home may need. */
-    private Topology repeatRevocations() {
-        Topology topology = home.topology();
-        return topology.addRemovedNodes(survivor.topology().removedNodes().stream()
+    /**
+     * Returns {@code merged}, in which the nodes that the lost history has removed have no access, except members that home may need.
+     *
+     * @param workingLogNodes a majority of the Raft group that is active now, or none if that is unknown
+     */
+    public Catalog repeatRevocations(Catalog merged, List<String> workingLogNodes) {
+        Topology topology = merged.topology();
+        Topology next = topology.addRemovedNodes(survivor.topology().removedNodes().stream()
                 .filter(name -> topology.findNode(name)
-                        .filter(node -> !canRevokeMember(node))
+                        .filter(node -> !canRevokeMember(node, workingLogNodes))
                         .isEmpty())
                 .toList());
+        return next.equals(topology) ? merged : merged.withSeqNo(editor.seqNo()).withTopology(next);
     }
 
     /**
      * The restore may run on any of its log nodes, and a region needs two of its voting relays. A member that was removed before the backup,
      * or that home still has after its write hold, is one that an operator has chosen.
      */
-    private boolean canRevokeMember(NodeSpec node) {
+    private boolean canRevokeMember(NodeSpec node, List<String> workingLogNodes) {
         Topology topology = home.topology();
         long removedVoterCount = topology.listVotingRelays(node.region()).stream()
                 .filter(survivor.topology()::isRemoved)
                 .count();
+        boolean mayServeLog = topology.servesAs(node, Role.LOG)
+                && (workingLogNodes.isEmpty() || workingLogNodes.contains(node.name()));
         return home.writeHold() != null
                 && !base.topology().isRemoved(node.name())
-                && !topology.servesAs(node, Role.LOG)
+                && !mayServeLog
                 && removedVoterCount <= 1;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,6 +58,11 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Returns whether the last Raft configuration that this node has applied has the log node {@code node}. */
     default boolean isMember(String node) {
         return !hasLeftGroup(node);
+    }
+
+    /** Returns the members that were active in the last poll of this leader's term, or none unless they were a majority. */
+    default List<String> listWorkingMembers() {
+        return List.of();
     }
 
     /** Returns whether this leader's successor could commit nothing until a follower has copied a backlog. */

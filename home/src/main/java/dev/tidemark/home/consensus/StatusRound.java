@@ -119,11 +119,17 @@ public record StatusRound(List<MemberStatus> answers, Map<String, Outages> outag
 
     /** Returns whether a majority of {@code members} answered as active under the ids in {@code members}. */
     public boolean hasActiveMajority(List<MemberId> members) {
-        long activeCount = answers.stream()
+        return 2L * listActiveNodes(members).size()
+                > members.stream().map(MemberId::node).distinct().count();
+    }
+
+    /** Returns the nodes that answered as active under the ids in {@code members}. */
+    public List<String> listActiveNodes(List<MemberId> members) {
+        return answers.stream()
                 .filter(answer -> answer.activity() != Activity.INACTIVE
                         && members.contains(answer.identity().id()))
-                .count();
-        return 2 * activeCount > members.stream().map(MemberId::node).distinct().count();
+                .map(answer -> answer.identity().id().node())
+                .toList();
     }
 
     /** Returns whether some follower has answered, and the state of each one is blocked. */

@@ -234,7 +234,10 @@ final class Leader {
                 changeWriteHold(editor -> LoadedPositions.includePositions(
                         proposer.getCatalog(), evidence.completeHold(editor, coverage), coverage));
             case RecoverCatalogRequest(var transition) ->
-                completedFuture(editor -> new CatalogRecovery(editor, transition).mergeCatalogs());
+                completedFuture(editor -> {
+                    CatalogRecovery recovery = new CatalogRecovery(editor, transition);
+                    return recovery.repeatRevocations(recovery.mergeCatalogs(), membership.listWorkingLogNodes());
+                });
             case ReleaseWriteHoldRequest _ -> changeWriteHold(WriteHoldEditor::releaseHold);
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));

@@ -136,6 +136,10 @@ final class MembershipMonitor {
                 .toList();
     }
 
+    List<String> listWorkingLogNodes() {
+        return log.listWorkingMembers();
+    }
+
     Catalog removeNode(CatalogEditor editor, String node) {
         if (describeGroup(editor.catalog()).leavingNodes().contains(node)) {
             throw ApiException.illegalArgument(

@@ -197,10 +197,10 @@ class CatalogRecoveryTest {
         survivor = survivor.withTopology(survivor.topology().withNodeStates(Map.of("eu-4", NodeState.DRAINED)));
         survivor = new MembershipEditor(createEditor(survivor)).removeNode("eu-4");
 
-        home = createRecovery().mergeCatalogs();
+        home = createRecovery().repeatRevocations(home, List.of());
 
         assertThat(home.topology().removedNodes()).containsExactly("eu-4");
-        assertThat(createRecovery().mergeCatalogs()).isSameAs(home);
+        assertThat(createRecovery().repeatRevocations(home, List.of())).isSameAs(home);
         assertThat(new MembershipEditor(createEditor(home))
                         .addNodes(gateways)
                         .topology()
@@ -209,22 +209,27 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    void revokesNoVotingRelayThatTheRegionNeeds() {
-        assertThat(mergeRemovals("eu-1")).containsExactly("eu-1");
-        assertThat(mergeRemovals("eu-1", "eu-2")).isEmpty();
+    void revokesALogNodeOnlyIfAMajorityWorksWithoutIt() {
+        assertThat(mergeRemovals("us-3")).containsExactly("us-3");
+        assertThat(createRecovery().repeatRevocations(home, List.of())).isSameAs(home);
+        assertThat(createRecovery().repeatRevocations(home, List.of("us-1", "us-3")))
+                .isSameAs(home);
     }
 
-    /** An expected failure: the restore may run on that node, so it regains access. Once it passes, keep only the inner assertion. */
+    /** An expected failure: the operator may have to start those relays, so they regain access. Once it passes, keep only the inner assertion. */
     @Test
-    void repeatsTheRemovalOfALogNode() {
-        List<String> removedNodes = mergeRemovals("us-1");
+    void repeatsTheRemovalOfTwoVotingRelays() {
+        List<String> removedNodes = mergeRemovals("eu-1", "eu-2");
 
-        assertThatThrownBy(() -> assertThat(removedNodes).contains("us-1")).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> assertThat(removedNodes).isNotEmpty()).isInstanceOf(AssertionError.class);
     }
 
     private List<String> mergeRemovals(String... nodes) {
         survivor = survivor.withTopology(survivor.topology().withRemovedNodes(List.of(nodes)));
-        return createRecovery().mergeCatalogs().topology().removedNodes();
+        return createRecovery()
+                .repeatRevocations(home, List.of("us-1", "us-2"))
+                .topology()
+                .removedNodes();
     }
 
     @Test

@@ -41,6 +41,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /**
  * The {@link ReplicatedLog} on Apache Ratis. The group's members follow the log nodes of the context's topology, which
@@ -194,6 +195,15 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         return supervisor.findMember().stream()
                 .flatMap(member -> member.listAppliedMembers().stream())
                 .anyMatch(member -> member.node().equals(node));
+    }
+
+    @Override
+    public List<String> listWorkingMembers() {
+        return Stream.ofNullable(supervisor.getLeaderMaintenance().getLastRound())
+                .flatMap(last -> last.round().findWorkingLeader().stream()
+                        .filter(leader -> !hasTermEnded(leader.term()))
+                        .flatMap(leader -> last.round().listActiveNodes(leader.members()).stream()))
+                .toList();
     }
 
     @Override

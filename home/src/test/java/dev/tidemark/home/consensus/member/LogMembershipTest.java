@@ -102,6 +102,10 @@ class LogMembershipTest {
                     .filteredOn(cluster.awaitLeader().log()::isMember)
                     .containsExactly(lost);
 
+            await().untilAsserted(() -> assertThat(cluster.awaitLeader().log().listWorkingMembers())
+                    .hasSize(2)
+                    .doesNotContain(lost));
+
             cluster.startNode("log3");
             await().pollInterval(Duration.ofMillis(1))
                     .until(() -> cluster.getStatus(cluster.awaitLeader().name())
