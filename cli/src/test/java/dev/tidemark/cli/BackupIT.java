@@ -338,6 +338,20 @@ class BackupIT {
         runCommand(0, "load", "--url", getUrl(), "--index=stock", file);
         checkLiveCluster("stock", recovered);
         checkMergedRows(lostNode);
+        Path deletedFile = lostNode.resolve("obsolete.ndjson");
+        assertThat(runCommand(
+                        0,
+                        "export",
+                        "--url",
+                        getUrl(),
+                        "--index=obsolete",
+                        "--data-dir",
+                        lostNode,
+                        "--to",
+                        deletedFile))
+                .contains("exported 1 documents and 1 deletes");
+        assertThat(runCommand(1, "load", "--url", getUrl(), "--index=obsolete", deletedFile))
+                .contains("0 rejected", "the old home has deleted index [obsolete]");
     }
 
     /** Continues the recovered history with writes that its home might have confirmed while it was cut off. */

@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.settings.HomeSettings;
+import dev.tidemark.mapping.DeletedIdPolicy;
 import dev.tidemark.mapping.StrictWaiver;
 import dev.tidemark.protocol.home.RebuildOptions;
 import java.util.ArrayList;
@@ -506,8 +507,21 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     }
 
     private Catalog replaceIndexes(Stream<IndexMetadata> indexes) {
-        List<IndexMetadata> sorted =
-                indexes.sorted(Comparator.comparingLong(IndexMetadata::id)).toList();
+        List<IndexMetadata> sorted = indexes.map(this::recordRecreationChange)
+                .sorted(Comparator.comparingLong(IndexMetadata::id))
+                .toList();
         return catalog.withSeqNo(seqNo).withIndexes(sorted);
+    }
+
+    /** A cutover or a rollback can change {@code allow_recreate} too, and the load of an export must know that an id may have been relisted. */
+    private IndexMetadata recordRecreationChange(IndexMetadata index) {
+        Layout layout = index.getNewestActiveGeneration().layout();
+        return catalog.findIndex(index.id())
+                .map(previous -> previous.getNewestActiveGeneration().layout())
+                .filter(previous -> !previous.settingsJson().equals(layout.settingsJson())
+                        && DeletedIdPolicy.of(previous).explicitRecreate()
+                                != DeletedIdPolicy.of(layout).explicitRecreate())
+                .map(_ -> index.withChanges(index.changes().recordSettings(List.of("allow_recreate"), seqNo)))
+                .orElse(index);
     }
 }

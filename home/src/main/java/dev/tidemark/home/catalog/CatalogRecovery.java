@@ -181,8 +181,32 @@ public final class CatalogRecovery {
 
     private boolean isDefinitionLost(long id, @Nullable Entry homeEntry) {
         Definition last = describeDefinition(findEntry(survivor, id));
-        return !Objects.equals(last, describeDefinition(findEntry(base, id)))
+        return (!Objects.equals(last, describeDefinition(findEntry(base, id))) || hasLostSettingChange(id))
                 && !Objects.equals(last, describeDefinition(homeEntry));
+    }
+
+    /** Also shows a change that the survivor has reverted, which home may have taken from an earlier export. */
+    private boolean hasLostSettingChange(long id) {
+        Map<String, Long> first = findChanges(base, id).seqNosBySetting();
+        return findChanges(survivor, id).seqNosBySetting().entrySet().stream()
+                .anyMatch(entry -> entry.getValue() > Math.max(sharedSeqNo, first.getOrDefault(entry.getKey(), 0L)));
+    }
+
+    /** Includes each alias that the survivor has changed and changed back, which home may have taken from an earlier export. */
+    private List<String> listLostAliases(long id) {
+        Set<String> aliases = new TreeSet<>(
+                listChangedKeys(collectAliases(findEntry(base, id)), collectAliases(findEntry(survivor, id))));
+        ChangePositions first = findChanges(base, id);
+        findChanges(survivor, id).seqNosByAlias().forEach((alias, seqNo) -> {
+            if (seqNo > Math.max(sharedSeqNo, first.getAliasSeqNo(alias))) {
+                aliases.add(alias);
+            }
+        });
+        return new ArrayList<>(aliases);
+    }
+
+    private static ChangePositions findChanges(Catalog catalog, long id) {
+        return catalog.findIndex(id).map(IndexMetadata::changes).orElse(ChangePositions.NONE);
     }
 
     /**
@@ -250,7 +274,7 @@ public final class CatalogRecovery {
     private IndexMetadata mergeAliases(IndexMetadata index, @Nullable Entry homeEntry) {
         Map<String, Optional<Boolean>> aliases = collectAliases(homeEntry);
         Map<String, Optional<Boolean>> lastAliases = collectAliases(findEntry(survivor, index.id()));
-        for (String alias : listChangedKeys(collectAliases(findEntry(base, index.id())), lastAliases)) {
+        for (String alias : listLostAliases(index.id())) {
             if (home.indexes().stream().allMatch(other -> other.changes().getAliasSeqNo(alias) <= sharedSeqNo)) {
                 aliases.compute(alias, (_, _) -> lastAliases.get(alias));
             }
@@ -344,7 +368,7 @@ public final class CatalogRecovery {
                 differences.add("index [" + name + "] had ended or advanced its rebuild");
             }
             Map<String, Optional<Boolean>> lastAliases = collectAliases(last);
-            List<String> aliases = listChangedKeys(collectAliases(findEntry(base, id)), lastAliases);
+            List<String> aliases = listLostAliases(id);
             aliases.retainAll(listChangedKeys(collectAliases(homeEntry), lastAliases));
             aliases.forEach(alias -> differences.add("index [" + name + "] "
                     + (lastAliases.containsKey(alias) ? "had" : "lacked") + " the alias [" + alias + "]"));

@@ -2,10 +2,7 @@ package dev.tidemark.home.write;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
-import dev.tidemark.core.catalog.Generation;
-import dev.tidemark.core.catalog.History;
-import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.catalog.WrittenPaths;
+import dev.tidemark.core.catalog.VersionedDeletes;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersion.Origin;
 import dev.tidemark.home.store.AttributeState;
@@ -15,34 +12,16 @@ import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteCondition.VersionType;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * Orders a write against the stored state of its id, by the table in journal/external-versions.md. External versions compete
  * only with each other, so unversioned writes consume none of them. {@code _version} never falls. All functions are pure.
  *
- * @param separateVersionsSeqNo every later record keeps its external version apart from {@code _version}, as from cluster version 0.4
+ * @param separateVersionsSeqNo see {@link VersionedDeletes}
  */
 record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
     VersionRules(Catalog catalog) {
-        this(catalog, findSeparateVersionsSeqNo(catalog));
-    }
-
-    /** Release 0.4.0 did not record where its cluster version began. Each index, generation or epoch with a feature of it lies after that. */
-    private static long findSeparateVersionsSeqNo(Catalog catalog) {
-        return Stream.of(
-                        catalog.indexes().stream()
-                                .filter(index -> !index.writtenPaths().equals(WrittenPaths.ALL))
-                                .map(IndexMetadata::id),
-                        catalog.indexes().stream()
-                                .flatMap(index -> index.generations().stream())
-                                .filter(generation -> generation.layout().indexingVersion() >= 4)
-                                .map(Generation::beginSeqNo),
-                        catalog.history().epochs().stream()
-                                .filter(epoch -> epoch.cause() != null)
-                                .map(History.Epoch::firstSeqNo))
-                .flatMap(seqNos -> seqNos)
-                .reduce(catalog.exactVersionsSeqNo(), Math::min);
+        this(catalog, VersionedDeletes.fromCatalog(catalog).separateVersionsSeqNo());
     }
 
     sealed interface Decision {}
@@ -145,13 +124,9 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
      */
     boolean isVersionedTombstone(DocumentState current) {
         return current.kind() == Kind.DELETED
-                && current.externalVersion().origin() == Origin.LAST_WRITE
                 && catalog.supports(ClusterVersion.V0_5)
-                // Under 0.4, a null row of load left version 0.
-                && current.seqNo()
-                        > (current.externalVersion().value() > 0
-                                ? separateVersionsSeqNo
-                                : catalog.exactVersionsSeqNo());
+                && new VersionedDeletes(separateVersionsSeqNo, catalog.exactVersionsSeqNo())
+                        .isVersioned(current.seqNo(), current.externalVersion());
     }
 
     /** Returns whether {@code current} has the versions that this write would store or, for a delete, higher ones. */

@@ -176,6 +176,42 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void revertsTheAliasesOfAnEarlierExport() {
+        survivor = setAliases(survivor, "items", "sale");
+        recoverCatalog("index [items] had the alias [sale]", "index [items] lacked the alias [shop]");
+        survivor = setAliases(survivor, "items", "shop");
+
+        recoverCatalog("index [items] lacked the alias [sale]", "index [items] had the alias [shop]");
+
+        assertThat(home.getIndex("items").aliases()).containsExactly("shop");
+    }
+
+    @Test
+    void namesASettingThatWasRevertedAfterAnEarlierExport() {
+        survivor = replaceLayout(survivor, "{'settings':{'allow_recreate':true}}");
+        recoverCatalog("index [items] had another layout or indexing version in the regions [eu, us]");
+        survivor = replaceLayout(survivor, "{}");
+        IndexMetadata index = survivor.getIndex("items");
+        survivor = survivor.replaceIndex(
+                index.withChanges(index.changes().recordSettings(List.of("allow_recreate"), survivor.seqNo())),
+                survivor.seqNo());
+
+        assertThat(createRecovery().listDifferences())
+                .containsExactly("index [items] had another layout or indexing version in the regions [eu, us]");
+    }
+
+    @Test
+    void recordsAChangeOfAllowRecreateByARebuild() {
+        RebuildOptions options = RebuildOptions.extractOptions(parseObject("{}"));
+        home = createEditor(home)
+                .beginRebuild("items", parseLayout("{'settings':{'allow_recreate':true}}", 3), options, _ -> true);
+        home = cutOverRegions(home, "us");
+
+        assertThat(home.getIndex("items").changes().getSettingSeqNo("allow_recreate"))
+                .isEqualTo(home.seqNo());
+    }
+
+    @Test
     void repeatsClusterSettingsAndTheClusterVersion() {
         home = home.withClusterVersion(ClusterVersion.V0_3);
         survivor = createEditor(survivor).updateSettings(Map.of("placement.replace_after", "24h"), List.of());

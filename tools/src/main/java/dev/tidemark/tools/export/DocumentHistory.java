@@ -3,6 +3,7 @@ package dev.tidemark.tools.export;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.DocumentRecord.Update;
+import dev.tidemark.core.record.ExternalVersion;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class DocumentHistory {
     private final long forkSeqNo;
     private final boolean deletesAreFinal;
     private final Set<String> changedPaths = new HashSet<>();
+    private final Set<String> unversionedPaths = new HashSet<>();
 
     /** A put or a tombstone; null before the id's first write. */
     private @Nullable DocumentRecord state;
@@ -84,15 +86,19 @@ final class DocumentHistory {
     }
 
     private void addChange(DocumentRecord next) {
-        // Each write raises the version, so a gap between two consecutive versions has none of this document.
-        hasEveryWrite &=
-                gapEndSeqNo <= stateSeqNo || (hasBase && state != null && next.version() - state.version() == 1);
+        // A gap between two consecutive writes has none of this document.
+        hasEveryWrite &= gapEndSeqNo <= stateSeqNo || (hasBase && state != null && RowMerge.isNextWrite(state, next));
         if (earlierMerge == null && next instanceof Put put && put.fromLoad()) {
             earlierMerge = findEarlierMerge(put);
         }
         wasDeleted |= !(next instanceof Put);
-        if (state instanceof Put previous && next instanceof Put put) {
-            changedPaths.addAll(FieldMerge.collectChangedPaths(previous.source(), put.source()));
+        if (next instanceof Put put) {
+            Set<String> paths = FieldMerge.collectChangedPaths(
+                    state instanceof Put previous ? previous.source() : FieldMerge.EMPTY_SOURCE, put.source());
+            changedPaths.addAll(paths);
+            if (put.externalVersion().origin() != ExternalVersion.Origin.LAST_WRITE) {
+                unversionedPaths.addAll(paths);
+            }
         }
     }
 
@@ -123,15 +129,16 @@ final class DocumentHistory {
         return mergeWith(state != null && stateSeqNo > Math.max(forkSeqNo, stored.seqNo()) ? state : stored);
     }
 
-    /** Returns whether a merge has failed for want of the base. */
+    /** Returns whether the base is unknown, and no load has written the row. */
     boolean lacksBase() {
         return !hasBase && earlierMerge == null;
     }
 
     private RowMerge mergeWith(DocumentRecord current) {
+        boolean isComplete = hasBase ? hasEveryWrite : gapEndSeqNo == 0 && current.seqNo() > forkSeqNo;
+        HomeChanges changes = new HomeChanges(changedPaths, unversionedPaths, wasDeleted, isComplete);
         return hasBase
-                ? RowMerge.mergeRow(
-                        base, row, current, hasEveryWrite ? changedPaths : null, wasDeleted, deletesAreFinal)
-                : RowMerge.compareRow(row, current, gapEndSeqNo == 0 && current.seqNo() > forkSeqNo);
+                ? RowMerge.mergeRow(base, row, current, changes, deletesAreFinal)
+                : RowMerge.compareRow(row, current, changes);
     }
 }

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.ServedIndex;
@@ -26,12 +28,13 @@ import org.jspecify.annotations.Nullable;
  * @param fromLogNode whether the rows are those of a fenced log node, which may be newer than a region's
  * @param term the Raft term of that log node's last record
  * @param catalog that at {@code watermark}, without the other indexes; null from release 0.4.0
- * @param formerHome the backup's home, or the log node's; null from release 0.4.0
+ * @param formerHome the backup's home, or the log node's; null if home has moved since the backup, and from release 0.4.0
  * @param baseCatalog the same at {@code baseSeqNo}, if it is known
  * @param coveredRelays see {@link ExportCoverage#coveredRelays}
  * @param gapSeqNo the region's read point, if the rows lack some writes after it; otherwise 0
  * @param lastMissingSeqNo the position through which the deletes were derived from the ids of the backup, or 0
  * @param unexportedChanges null unless {@code export} has written the file from a region
+ * @param indexDeleted whether the log node has deleted the index. It then has no aliases, and the name under which it is to be loaded.
  */
 public record ExportHeader(
         int formatVersion,
@@ -55,7 +58,10 @@ public record ExportHeader(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> coveredRelays,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long gapSeqNo,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long lastMissingSeqNo,
-        @Nullable UnexportedChanges unexportedChanges) {
+        @Nullable UnexportedChanges unexportedChanges,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean indexDeleted) {
     static final int FORMAT_VERSION = ExportChecksum.FORMAT_VERSION;
 
     ExportCoverage createCoverage(boolean allowsMissingWrites) {
@@ -68,12 +74,21 @@ public record ExportHeader(
 
     /** Returns the position of the last change of the index's {@code setting}, or 0 if the file records none. */
     long getSettingSeqNo(String setting) {
+        return decodeChanges().getSettingSeqNo(setting);
+    }
+
+    /** Also holds for an alias that the index has gained and lost again. */
+    boolean hasChangedAlias(String alias, long afterSeqNo) {
+        return decodeChanges().seqNosByAlias().getOrDefault(alias, 0L) > afterSeqNo;
+    }
+
+    private ChangePositions decodeChanges() {
         return catalog == null
-                ? 0
+                ? ChangePositions.NONE
                 : catalog.decodeCatalog()
                         .findIndex(index.id())
-                        .map(metadata -> metadata.changes().getSettingSeqNo(setting))
-                        .orElse(0L);
+                        .map(IndexMetadata::changes)
+                        .orElse(ChangePositions.NONE);
     }
 
     /** Fails if home, which has this history through {@code sharedSeqNo}, may have documents whose deletes the backup could not show. */
@@ -108,7 +123,8 @@ public record ExportHeader(
                 coveredRelays,
                 newGapSeqNo,
                 newLastMissingSeqNo,
-                newUnexportedChanges);
+                newUnexportedChanges,
+                indexDeleted);
     }
 
     /** Returns the lost changes of the index's layouts, or null if the file lacks them. {@link ExportTarget} moves the aliases after the rows. */
@@ -126,7 +142,9 @@ public record ExportHeader(
 
     private static Catalog removeAliases(Catalog catalog) {
         return catalog.withIndexes(catalog.indexes().stream()
-                .map(index -> index.withAliases(List.of(), Map.of(), 0))
+                .map(index -> index.withAliases(List.of(), Map.of(), 0)
+                        .withChanges(index.changes()
+                                .recordAliases(index.changes().seqNosByAlias().keySet(), 0)))
                 .toList());
     }
 

@@ -324,6 +324,14 @@ public final class ExportTarget {
         }
         List<String> names = changes.listWrittenIndexNames(homeCatalog);
         if (!names.isEmpty() && !allowsMissingWrites) {
+            // The option for the deleted indexes also ends this check, so it must have passed first.
+            List<String> regions = new WriteHoldClient(gateway)
+                    .checkRegions(header.createCoverage(false))
+                    .unknownRegions();
+            if (!regions.isEmpty()) {
+                throw new IOException("the regions " + regions
+                        + " have not reported, and may hold the last writes; reconnect them and load again");
+            }
             throw new IOException(
                     "the indexes " + names + " were written after the backup and then deleted, and no export has those"
                             + " writes; run 'recover', or accept that their retained copies lack them with --allow-missing-writes");
@@ -354,7 +362,8 @@ public final class ExportTarget {
                         && (existing == null || !isExportedIndex(existing)))) {
             throw new IOException("index [" + exported.name()
                     + "] was deleted at home after the exported writes, or home has lost its restore;"
-                    + " to load them, restore it under that name (see GET /_deleted_indices)");
+                    + " to load them, restore it " + (header.indexDeleted() ? "and export it again" : "under that name")
+                    + " (see GET /_deleted_indices)");
         }
         CatalogTransition transition = findTransition();
         if (existing != null && !isPredecessor(existing)) {
@@ -440,7 +449,9 @@ public final class ExportTarget {
             JsonNode homeValue = existing.settings().path(name);
             JsonNode baseValue = original == null ? null : original.settings().path(name);
             boolean changedAtHome = homeChanges.getSettingSeqNo(name) > sharedSeqNo;
-            if (value.equals(homeValue) || (value.equals(baseValue) && changedAtHome)) {
+            // An earlier export of the same history may have had the value that this one has changed back.
+            boolean changedInExport = !value.equals(baseValue) || header.getSettingSeqNo(name) > sharedSeqNo;
+            if (value.equals(homeValue) || (!changedInExport && changedAtHome)) {
                 continue;
             }
             if (homeValue.equals(baseValue) && !changedAtHome) {
@@ -473,6 +484,11 @@ public final class ExportTarget {
         setHomeState(fetchCurrentHistory());
         ServedIndex existing = findHomeIndex()
                 .orElseThrow(() -> new IOException("index [" + exported.name() + "] was deleted during this load"));
+        if (header.indexDeleted()) {
+            throw new IOException(
+                    "the rows are loaded, but the old home has deleted index [" + exported.name()
+                            + "] after them. Delete it again, unless clients need it, or the export of a new index replaces it");
+        }
         CatalogTransition transition = findTransition();
         if (!createdIndex
                 && (transition == null
@@ -570,8 +586,10 @@ public final class ExportTarget {
 
     private void removeAliases(ServedIndex existing) throws IOException {
         ArrayNode actions = Json.MAPPER.createArrayNode();
-        for (String alias : hasBase() ? listBaseAliases() : existing.aliases()) {
-            if (!existing.aliases().contains(alias) || header.regionAliases().contains(alias)) {
+        for (String alias : existing.aliases()) {
+            boolean wasRemoved =
+                    !hasBase() || listBaseAliases().contains(alias) || header.hasChangedAlias(alias, sharedSeqNo);
+            if (!wasRemoved || header.regionAliases().contains(alias)) {
                 continue;
             }
             if (isAliasChangedAtHome(alias) || !hasBase()) {
@@ -602,7 +620,7 @@ public final class ExportTarget {
                 }
                 continue;
             }
-            if (unchangedAliases.contains(alias)) {
+            if (unchangedAliases.contains(alias) && !header.hasChangedAlias(alias, sharedSeqNo)) {
                 continue;
             }
             ServedIndex holder = homeIndexes.stream()

@@ -3,6 +3,8 @@ package dev.tidemark.tools.export;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.VersionedDeletes;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.tools.load.ExportChecksum;
@@ -16,11 +18,14 @@ import tools.jackson.databind.util.RawValue;
 final class ExportWriter {
     private final Writer output;
     private final ExportHeader header;
+    private final VersionedDeletes versionedDeletes;
     private final ExportChecksum checksum = new ExportChecksum();
     private long putCount;
     private long deleteCount;
 
-    ExportWriter(Writer output, ExportHeader header) throws IOException {
+    /** {@code catalog} is that of the exported history, with every index. */
+    ExportWriter(Writer output, ExportHeader header, Catalog catalog) throws IOException {
+        versionedDeletes = VersionedDeletes.fromCatalog(catalog);
         this.output = output;
         this.header = header;
         writeLine(Map.of(ExportChecksum.HEADER_PROPERTY_NAME, header));
@@ -28,8 +33,15 @@ final class ExportWriter {
 
     void writeRecord(DocumentRecord record) throws IOException {
         ObjectNode row = Json.MAPPER.createObjectNode().put("_id", record.id()).put("_version", record.version());
-        if (!record.externalVersion().isImpliedBy(record.version())) {
-            row.put(ExternalVersion.FIELD_NAME, record.externalVersion().formatText());
+        ExternalVersion external = record.externalVersion();
+        // At its new position, such a tombstone would count as that of a versioned delete.
+        if (record instanceof DocumentRecord.Delete
+                && external.isImpliedBy(record.version())
+                && !versionedDeletes.isVersioned(record.seqNo(), external)) {
+            external = new ExternalVersion(external.value(), ExternalVersion.Origin.EARLIER_DELETE);
+        }
+        if (!external.isImpliedBy(record.version())) {
+            row.put(ExternalVersion.FIELD_NAME, external.formatText());
         }
         if (record instanceof DocumentRecord.Put put) {
             row.putRawValue("_source", new RawValue(new String(put.source(), UTF_8)));

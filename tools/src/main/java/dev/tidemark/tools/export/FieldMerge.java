@@ -13,6 +13,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The three-way merge of two sources that descend from one. Objects merge by member, and an array is one value. */
 final class FieldMerge {
+    static final byte[] EMPTY_SOURCE = {'{', '}'};
+
     private final ObjectNode source;
     private final Set<String> homePaths;
     private final List<String> mergedPaths = new ArrayList<>();
@@ -65,7 +67,7 @@ final class FieldMerge {
                 conflictingPaths.add(prefix + name);
             } else if (rowValue.isObject() && homeValue instanceof ObjectNode homeObject) {
                 mergeMembers(prefix + name + ".", baseValue, rowValue, homeObject);
-            } else if (!homeChanges.contains(name) && !isChangedAtHome(prefix + name)) {
+            } else if (!homeChanges.contains(name) && !containsPath(homePaths, prefix + name)) {
                 mergedPaths.add(prefix + name);
                 if (rowValue.isMissingNode()) {
                     home.remove(name);
@@ -78,8 +80,9 @@ final class FieldMerge {
         }
     }
 
-    private boolean isChangedAtHome(String path) {
-        return homePaths.stream().anyMatch(other -> other.equals(path) || overlapsPath(path, other));
+    /** Also holds if {@code paths} has an object around {@code path}, or a member of it. */
+    static boolean containsPath(Set<String> paths, String path) {
+        return paths.stream().anyMatch(other -> other.equals(path) || overlapsPath(path, other));
     }
 
     /** Returns the dotted paths at which two sources differ. */

@@ -23,6 +23,7 @@ import java.io.Writer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -132,7 +133,7 @@ public final class IndexExport {
                 indexes.stream().map(ServedIndex::name).toList(),
                 false,
                 null,
-                backupCatalog.topology().homeRegion(),
+                survivor.findFormerHome(backupCatalog.topology().homeRegion()),
                 catalog == null ? null : ExportHeader.encodeWithOneIndex(catalog, index.id()),
                 base.map(PastIndexes::catalog)
                         .map(past -> ExportHeader.encodeWithOneIndex(past.decodeCatalog(), index.id()))
@@ -140,7 +141,8 @@ public final class IndexExport {
                 survivor.coveredRelays(),
                 0,
                 0,
-                null);
+                null,
+                false);
     }
 
     /** Returns what only {@code recover} would otherwise repeat, or null through a gateway of release 0.4.0. */
@@ -197,7 +199,9 @@ public final class IndexExport {
                 header.withOmissions(
                         tailGapEndSeqNo > knownTombstonesSeqNo ? servedSeqNo : 0,
                         expectedMissingSeqNo,
-                        unexportedChanges));
+                        unexportedChanges),
+                Objects.requireNonNullElse(
+                        survivor.findCatalog(), backup.readCatalog().withHistory(new History(region.epochs()))));
         exportTail(logs, output, accepted, tailGapEndSeqNo);
         long lastMissingSeqNo =
                 logs.scanRecords(deletesAfterSeqNo, readPointSeqNo, false, deletes -> exportDeletes(deletes, output));

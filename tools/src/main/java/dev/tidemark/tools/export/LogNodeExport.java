@@ -2,6 +2,7 @@ package dev.tidemark.tools.export;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.protocol.history.BackupContents;
 import dev.tidemark.protocol.history.RegionHistory;
@@ -30,20 +31,19 @@ public final class LogNodeExport {
         }
         List<ServedIndex> indexes =
                 ServedIndex.describeIndexes(catalog, catalog.topology().homeRegion());
-        var recovery = new EarlierRecovery(
-                home.catalog() == null ? null : home.catalog().decodeCatalog().lastRecovery(), sharedSeqNo);
-        List<String> deletedNames = home.indexes().stream()
-                .filter(index -> index.id() <= sharedSeqNo
-                        || (index.isRestoredAfter(sharedSeqNo) && recovery.hasLoadedIndex(index)))
-                .filter(index -> catalog.findIndex(index.id()).isEmpty())
-                .map(ServedIndex::name)
-                .toList();
-        if (!deletedNames.isEmpty()) {
-            log.accept("the log node has deleted the indexes " + deletedNames
-                    + ", which home has; no file has their last writes."
-                    + " Delete them again, unless the export of a new index replaces them");
+        var deletions = new FencedDeletions(catalog, home, sharedSeqNo);
+        deletions.listSteps().forEach(log);
+        IndexMetadata retained = catalog.findIndex(indexName).isPresent()
+                ? null
+                : deletions.findRetainedIndex(indexName).orElse(null);
+        Catalog exportedCatalog = retained == null ? catalog : catalog.withIndexes(List.of(retained));
+        ServedIndex exported = IndexExport.selectIndex(
+                ServedIndex.describeIndexes(exportedCatalog, catalog.topology().homeRegion()),
+                retained == null ? indexName : retained.name(),
+                "the log node");
+        if (retained != null) {
+            log.accept("load the file of this deleted index with --index " + retained.name());
         }
-        ServedIndex exported = IndexExport.selectIndex(indexes, indexName, "the log node");
         header = new ExportHeader(
                 ExportHeader.FORMAT_VERSION,
                 sharedSeqNo,
@@ -58,17 +58,18 @@ public final class LogNodeExport {
                 true,
                 term,
                 catalog.topology().homeRegion(),
-                ExportHeader.encodeWithOneIndex(catalog, exported.id()),
+                ExportHeader.encodeWithOneIndex(exportedCatalog, exported.id()),
                 null,
                 List.of(),
                 0,
                 0,
-                null);
+                null,
+                retained != null);
     }
 
     /** Returns a summary of the rows. */
     public String writeRows(Writer output) throws IOException {
-        ExportWriter writer = new ExportWriter(output, header);
+        ExportWriter writer = new ExportWriter(output, header, store.readCatalog());
         store.scanDocuments(header.index().id(), records -> {
             for (DocumentRecord record : records) {
                 if (record.seqNo() > header.afterSeqNo()) {

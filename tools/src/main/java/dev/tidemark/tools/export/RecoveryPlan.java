@@ -59,8 +59,12 @@ public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sh
         return survivor.deletedIndexes().stream()
                 .filter(deleted -> !hasDeletion(base, deleted) && !hasDeletion(home, deleted))
                 .map(DeletedIndex::index)
-                .map(index -> index.withAliases(List.of(), Map.of(), 0).withRestore("recovering-" + index.id(), 0))
+                .map(index -> index.withAliases(List.of(), Map.of(), 0).withRestore(createStagingName(index), 0))
                 .toList();
+    }
+
+    static String createStagingName(IndexMetadata index) {
+        return "recovering-" + index.id();
     }
 
     static boolean hasDeletion(Catalog catalog, DeletedIndex deletion) {

@@ -7,7 +7,7 @@ import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersion.Origin;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +20,16 @@ import org.jspecify.annotations.Nullable;
 record RowMerge(@Nullable Put write, @Nullable String conflict) {
     static final RowMerge NONE = new RowMerge(null, null);
 
-    private static final byte[] EMPTY_SOURCE = {'{', '}'};
-
     /**
      * A pure function.
      *
      * @param base the last state that both homes had, or null if the id had none
-     * @param homePaths the fields that home's writes since the base have changed, or null if its log lacks some of those writes
-     * @param wasDeleted whether one of those writes is a delete
      */
     static RowMerge mergeRow(
             @Nullable DocumentRecord base,
             DocumentRecord row,
             DocumentRecord current,
-            @Nullable Set<String> homePaths,
-            boolean wasDeleted,
+            HomeChanges home,
             boolean deletesAreFinal) {
         if (isContainedInBase(base, row)) {
             return NONE;
@@ -46,34 +41,47 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
             return ofConflict("is deleted in this row, but was written at home");
         }
         if (!(base instanceof Put basePut)) {
-            return hasSameSource(rowPut, currentPut) ? NONE : ofConflict("was created by both homes");
+            return hasSameSource(rowPut, currentPut)
+                    ? compareNumbers(rowPut, currentPut, home)
+                    : ofConflict("was created by both homes");
         }
         boolean mayBeRecreated =
-                wasDeleted || (!deletesAreFinal && (homePaths == null || row.version() - base.version() != 1));
-        return mergePuts(basePut, rowPut, currentPut, homePaths, mayBeRecreated);
+                home.hasDelete() || (!deletesAreFinal && !(home.isComplete() && isNextWrite(base, row)));
+        return mergePuts(basePut, rowPut, currentPut, home, mayBeRecreated);
+    }
+
+    /** Returns whether the versions leave no room for a delete between two states. One with an equal external version keeps {@code _version}. */
+    static boolean isNextWrite(DocumentRecord earlier, DocumentRecord later) {
+        ExternalVersion external = earlier.externalVersion();
+        return later.version() - earlier.version() == 1
+                && (external.origin() != Origin.LAST_WRITE
+                        || later.externalVersion().equals(new ExternalVersion(external.value(), Origin.EARLIER_PUT)));
     }
 
     /** Returns whether the recovery has already loaded {@code row}, or a later one. */
     static boolean isContainedInBase(@Nullable DocumentRecord base, DocumentRecord row) {
-        return base != null && (row.version() < base.version() || isSameState(base, row));
+        return base != null
+                && (row.version() < base.version() || (row.version() == base.version() && isSameState(base, row)));
     }
 
-    /** Without a base nothing can be merged. {@code isClientWrite} is whether it is certain that no load has written {@code current}. */
-    static RowMerge compareRow(DocumentRecord row, DocumentRecord current, boolean isClientWrite) {
+    /** Without a base nothing can be merged. {@code home} is complete only if it is certain that no load has written {@code current}. */
+    static RowMerge compareRow(DocumentRecord row, DocumentRecord current, HomeChanges home) {
         if (!isSameState(row, current)) {
             return ofConflict(
                     "was written again after home had lost this row, and the state before both writes is unknown");
         }
-        if (isClientWrite && row instanceof Put put && put.externalVersion().origin() != Origin.LAST_WRITE) {
-            List<String> paths =
-                    new FieldMerge(EMPTY_SOURCE, put.source(), put.source(), Set.of()).getEqualNumberPaths();
-            return paths.isEmpty() ? NONE : ofConflict(describeEqualNumbers(paths));
-        }
-        return NONE;
+        return home.isComplete() && row instanceof Put rowPut && current instanceof Put currentPut
+                ? compareNumbers(rowPut, currentPut, home)
+                : NONE;
     }
 
-    private static RowMerge mergePuts(
-            Put base, Put row, Put current, @Nullable Set<String> homePaths, boolean mayBeRecreated) {
+    /** For equal sources without a base, each number of which both homes may have counted up. */
+    private static RowMerge compareNumbers(Put row, Put current, HomeChanges home) {
+        FieldMerge fields = new FieldMerge(FieldMerge.EMPTY_SOURCE, row.source(), current.source(), Set.of());
+        return new RowMerge(null, describeEqualNumbers(fields, row, current, home));
+    }
+
+    private static RowMerge mergePuts(Put base, Put row, Put current, HomeChanges home, boolean mayBeRecreated) {
         long baseExternal = base.externalVersion().value();
         long rowExternal = row.externalVersion().value();
         long currentExternal = current.externalVersion().value();
@@ -88,18 +96,14 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
         if (mayBeRecreated && !hasSameSource(row, current)) {
             return ofConflict("was written by both homes, and may have been deleted and created again by one of them");
         }
-        FieldMerge fields = new FieldMerge(
-                base.source(), row.source(), current.source(), Objects.requireNonNullElse(homePaths, Set.of()));
+        FieldMerge fields = new FieldMerge(base.source(), row.source(), current.source(), home.paths());
         List<String> conflicts = new ArrayList<>();
         if (!fields.getConflictingPaths().isEmpty()) {
             conflicts.add("has other values of " + fields.getConflictingPaths() + " at home");
         }
-        boolean isSameWrite = bothAreVersioned && row.externalVersion().origin() == Origin.LAST_WRITE;
-        if (!fields.getEqualNumberPaths().isEmpty() && !isSameWrite) {
-            conflicts.add(describeEqualNumbers(fields.getEqualNumberPaths()));
-        }
+        Optional.ofNullable(describeEqualNumbers(fields, row, current, home)).ifPresent(conflicts::add);
         boolean hasChanges = !fields.getMergedPaths().isEmpty();
-        if (hasChanges && homePaths == null) {
+        if (hasChanges && !home.isComplete()) {
             conflicts.add(
                     "has other values of " + fields.getMergedPaths() + " at home, whose log lacks some writes to it");
             return ofConflict(String.join(", and ", conflicts));
@@ -109,8 +113,18 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
                 conflicts.isEmpty() ? null : String.join(", and ", conflicts));
     }
 
-    private static String describeEqualNumbers(List<String> paths) {
-        return "got the same numbers in " + paths + " from both homes, so it lacks an increment if they are counters";
+    /** Returns null if there are none, except those that a feed has set in both homes, with one external version. */
+    private static @Nullable String describeEqualNumbers(FieldMerge fields, Put row, Put current, HomeChanges home) {
+        boolean hasSameFeed = home.isComplete()
+                && row.externalVersion().origin() == Origin.LAST_WRITE
+                && row.externalVersion().value() == current.externalVersion().value();
+        List<String> paths = fields.getEqualNumberPaths().stream()
+                .filter(path -> !hasSameFeed || FieldMerge.containsPath(home.unversionedPaths(), path))
+                .toList();
+        return paths.isEmpty()
+                ? null
+                : "got the same numbers in " + paths
+                        + " from both homes, so it lacks an increment if they are counters";
     }
 
     /** The merge counts as an unversioned write after both states. */

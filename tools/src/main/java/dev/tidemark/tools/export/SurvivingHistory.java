@@ -66,13 +66,20 @@ public record SurvivingHistory(
                 coveredRelays);
     }
 
-    public ExportCoverage createCoverage(String formerHome, boolean allowsMissingWrites) {
+    /** Returns the region that need not report, or null. After a move of home, {@code backupHome} may have received the last writes like any other. */
+    @Nullable
+    String findFormerHome(String backupHome) {
+        Catalog catalog = findCatalog();
+        return catalog == null || catalog.topology().homeRegion().equals(backupHome) ? backupHome : null;
+    }
+
+    public ExportCoverage createCoverage(String backupHome, boolean allowsMissingWrites) {
         Catalog catalog = findCatalog();
         return new ExportCoverage(
                         logEnd.epochs(),
                         logEnd.watermark(),
                         catalog == null ? null : catalog.topology().collectVotingRelays(),
-                        formerHome,
+                        findFormerHome(backupHome),
                         null,
                         allowsMissingWrites)
                 .withCoveredRelays(coveredRelays);

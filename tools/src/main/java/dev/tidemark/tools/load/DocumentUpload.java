@@ -91,6 +91,14 @@ public final class DocumentUpload {
                     : new DocumentRecord.Put(0, 0, id, rowVersion, external, source);
         }
 
+        /** Returns whether it is a tombstone of release 0.3.0, which cluster version 0.3 stores alike without {@code externalVersion}. */
+        boolean isLegacyDelete() {
+            ExternalVersion external = toRecord().externalVersion();
+            return source.length == 0
+                    && external.origin() == ExternalVersion.Origin.EARLIER_DELETE
+                    && Objects.equals(version, external.value());
+        }
+
         Item toUnversionedDelete() {
             return new Item(lineNumber, id, null, null, new byte[0]);
         }
@@ -124,6 +132,7 @@ public final class DocumentUpload {
 
     private final BulkWriter writer;
     private final String bulkPath;
+    private final @Nullable String priority;
     private final Versioning versioning;
     private final @Nullable Long maxReplacedSeqNo;
     private final boolean deletesAreFinal;
@@ -142,7 +151,7 @@ public final class DocumentUpload {
     /**
      * {@code rejectionConsumer} is called from several threads. With a {@code maxReplacedSeqNo}, a row is rejected if its
      * document was written after that position, unless it is a delete and {@code deletesAreFinal}. A {@code conflictConsumer} receives
-     * such rows instead, and they are not counted. Without a {@code priority}, the gateway chooses it.
+     * such rows instead, and they are not counted. {@code priority} is null at cluster version 0.3, whose gateways refuse it.
      */
     public DocumentUpload(
             BulkWriter writer,
@@ -157,6 +166,7 @@ public final class DocumentUpload {
         this.conflictConsumer = conflictConsumer;
         this.maxReplacedSeqNo = maxReplacedSeqNo;
         this.writer = writer;
+        this.priority = priority;
         this.versioning = versioning;
         this.bulkPath = "/" + RestRequest.encodeSegment(indexName) + "/_bulk"
                 + (priority == null ? "" : "?priority=" + priority);
@@ -245,7 +255,7 @@ public final class DocumentUpload {
                 action.put("version", Objects.requireNonNullElse(item.version(), INITIAL_VERSION))
                         .put("version_type", "external_gte");
             }
-            if (item.externalVersion() != null) {
+            if (item.externalVersion() != null && !(priority == null && item.isLegacyDelete())) {
                 action.put(ExternalVersion.FIELD_NAME, item.externalVersion());
             }
             boolean deletes = item.source().length == 0;

@@ -113,6 +113,24 @@ class DocumentHistoryTest {
     }
 
     @Test
+    void namesACounterThatBothHomesHaveCreated() {
+        Put counter = createPut(1, "{'views':1}");
+
+        RowMerge merge = replayWrites(new DocumentHistory(counter, null, FORK_SEQ_NO, FORK_SEQ_NO, true), counter);
+
+        assertThat(merge.conflict()).contains("[views]", "lacks an increment");
+    }
+
+    @Test
+    void namesOnlyTheEqualNumbersThatNoCommonVersionedWriteHasSet() {
+        Put fed =
+                new Put(FORK_SEQ_NO + 11, 1, "a", 11, "{\"status\":\"open\",\"views\":1,\"price\":3}".getBytes(UTF_8));
+
+        assertThat(mergeRow(fed, fed)).isEqualTo(RowMerge.NONE);
+        assertThat(mergeRow(fed, VIEWED, fed).conflict()).contains("numbers in [views]");
+    }
+
+    @Test
     void countsTheRowOfAnotherExportAsAChangeAtHome() {
         Put reserved = createPut(2, "{'status':'reserved','views':0}");
 

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.tools.load.DocumentReader;
@@ -55,9 +59,15 @@ class ExportChecksumTest {
                 List.of(),
                 0,
                 0,
-                null);
+                null,
+                false);
         StringWriter output = new StringWriter();
-        ExportWriter writer = new ExportWriter(output, header);
+        ExportWriter writer = new ExportWriter(
+                output,
+                header,
+                Catalog.createEmpty(new Topology(
+                        "us",
+                        List.of(new NodeSpec("us-1", "us", List.of(Role.values()), "localhost", 0, 0, 0, Map.of())))));
         writer.writeRecord(new DocumentRecord.Put(6, 1, "edited", 2, "{\"price\":\n2000}".getBytes(UTF_8)));
         writer.writeRecord(new DocumentRecord.Delete(7, 1, "sold", 2));
         summary = writer.writeTrailer();

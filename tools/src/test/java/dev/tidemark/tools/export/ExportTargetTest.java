@@ -192,9 +192,27 @@ class ExportTargetTest {
                 EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(survivor), List.of(orders.id()));
         setHomeState(base.withWriteHold(WriteHold.createForBackup(base, BACKUP_SEQ_NO)), INDEX);
         addRoute("/_write_hold/_check", 200, new CheckWriteHoldRequest.Result(List.of(), Map.of(), "us"));
+        ExportTarget target = createTarget(false);
 
-        assertThatThrownBy(createTarget(false)::prepareIndex)
+        assertThatThrownBy(target::prepareIndex)
                 .hasMessageContainingAll("[orders] were written after the backup", "'recover'");
+
+        gateway.removeContext("/_write_hold/_check");
+        addRoute("/_write_hold/_check", 200, new CheckWriteHoldRequest.Result(List.of("eu"), Map.of(), "us"));
+        assertThatThrownBy(target::prepareIndex).hasMessageContaining("the regions [eu] have not reported");
+    }
+
+    @Test
+    void namesAnAliasThatWasRevertedAfterAnEarlierExport() throws IOException {
+        var index = new IndexMetadata(INDEX.id(), "items", List.of(), Map.of(), null)
+                .withChanges(ChangePositions.NONE.recordAliases(List.of("sale"), EXPORT_SEQ_NO));
+        exportedCatalog = EncodedCatalog.encodeCatalog(EMPTY_CATALOG.withIndexes(List.of(index)));
+        gateway.removeContext("/_history/home");
+        addHomeRoute(
+                new ServedIndex(INDEX.id(), "items", List.of("sale"), INDEX.settings(), INDEX.mappings(), 0L, Map.of()),
+                ChangePositions.NONE.recordAliases(List.of("sale"), HOME_SEQ_NO));
+
+        assertThatThrownBy(createTarget(true)::finishIndex).hasMessageContaining("lacked the alias [sale]");
     }
 
     @Test
@@ -259,6 +277,10 @@ class ExportTargetTest {
     }
 
     private void addHomeRoute(ChangePositions changes) {
+        addHomeRoute(INDEX, changes);
+    }
+
+    private void addHomeRoute(ServedIndex index, ChangePositions changes) {
         var epochs = LOST_HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
         addRoute(
                 "/_history/home",
@@ -270,7 +292,7 @@ class ExportTargetTest {
                         epochs,
                         List.of(),
                         List.of(),
-                        List.of(INDEX),
+                        List.of(index),
                         Map.of(INDEX.id(), changes),
                         null));
     }
@@ -327,7 +349,8 @@ class ExportTargetTest {
                 List.of(),
                 0,
                 lastMissingSeqNo,
-                unexportedChanges);
+                unexportedChanges,
+                false);
         URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
         return new ExportTarget(
                 client.openTarget(url), Json.MAPPER.valueToTree(header), "items", allowsMissingWrites, messages::add);

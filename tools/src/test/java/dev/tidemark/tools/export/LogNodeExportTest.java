@@ -40,6 +40,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +52,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Exports the store of a fenced log node, and loads it through a stub of a gateway whose home was restored from a backup. */
@@ -78,7 +81,7 @@ class LogNodeExportTest {
     private static final Put VIEWED = createPut(HOME_SEQ_NO, 2, "{\"status\":\"open\",\"views\":1}");
     private static final String MERGED_SOURCE = "{\"status\":\"sold\",\"views\":1}";
 
-    private record SingleDocumentStore(long seqNo, Catalog catalog, Put document) implements BackupContents {
+    private record SingleDocumentStore(long seqNo, Catalog catalog, DocumentRecord document) implements BackupContents {
         @Override
         public long getSeqNo() {
             return seqNo;
@@ -133,14 +136,47 @@ class LogNodeExportTest {
         assertThat(exportIndex(CATALOG)).contains("sold");
     }
 
-    /** An expected failure: the export selects only among live indexes. Once it passes, keep only the inner assertion. */
     @Test
-    void exportsTheWritesOfARetainedIndex() {
+    void exportsTheWritesOfARetainedIndex() throws IOException {
         Catalog catalog =
                 CATALOG.withIndexes(List.of()).withDeletedIndexes(List.of(new DeletedIndex(INDEX, 1, 0, 1_000, 0)));
 
-        assertThatThrownBy(() -> assertThat(exportIndex(catalog)).contains("sold"))
-                .hasMessageContaining("the log node has no index [items]");
+        assertThat(exportIndex(catalog)).contains("sold");
+        assertThatThrownBy(openExport(catalog, "items")::finishIndex)
+                .hasMessageContaining("the old home has deleted index [items]");
+    }
+
+    @Test
+    void namesEachDeletionAndPurgeThatHomeLacks() throws IOException {
+        var purged = new IndexMetadata(2, "purged", INDEX.generations(), INDEX.activeGenerations(), null);
+        var added = new IndexMetadata(BACKUP_SEQ_NO + 1, "items", INDEX.generations(), INDEX.activeGenerations(), null);
+        homeCatalog = homeCatalog.withDeletedIndexes(List.of(new DeletedIndex(purged, 1, 0, 1_000, 0)));
+        Catalog catalog =
+                CATALOG.withIndexes(List.of()).withDeletedIndexes(List.of(new DeletedIndex(added, 1, 0, 1_000, 0)));
+        List<String> messages = new ArrayList<>();
+
+        new LogNodeExport(
+                openTarget(), new SingleDocumentStore(FENCED_SEQ_NO, catalog, SOLD), 1, "recovering-6", messages::add);
+
+        assertThat(String.join("\n", messages))
+                .contains(
+                        "deleted index [items]; export its last writes with --index recovering-6",
+                        "deleted index [items] for good",
+                        "purged index [purged]",
+                        "load the file of this deleted index with --index recovering-6");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V0_3, true", "V0_5, false"})
+    void marksATombstoneOfRelease030AsUnversioned(ClusterVersion clusterVersion, boolean expectsMark)
+            throws IOException {
+        var tombstone = new DocumentRecord.Delete(FENCED_SEQ_NO - 1, INDEX_ID, "listing", 2);
+        var store = new SingleDocumentStore(FENCED_SEQ_NO, CATALOG.withClusterVersion(clusterVersion), tombstone);
+        StringWriter output = new StringWriter();
+
+        new LogNodeExport(openTarget(), store, 1, "items", _ -> {}).writeRows(output);
+
+        assertThat(output.toString().contains("2:earlier_delete")).isEqualTo(expectsMark);
     }
 
     @Test

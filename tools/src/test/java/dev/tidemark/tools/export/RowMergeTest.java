@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RowMergeTest {
     private static final RowMerge UNCHANGED = new RowMerge(null, null);
+    private static final HomeChanges NO_CHANGES = new HomeChanges(Set.of(), Set.of(), false, true);
     private static final Put BASE = createPut(1, "{'status':'open','views':0}");
     private static final Put SOLD = createPut(2, "{'status':'sold','views':0}");
     private static final Put VIEWED = createPut(3, "{'status':'open','views':2}");
@@ -55,11 +56,11 @@ class RowMergeTest {
     void exceedsBothVersionsAndKeepsTheHigherExternalOne() {
         Put row = createVersionedPut(10, "{'status':'sold','views':0}");
 
-        assertThat(RowMerge.mergeRow(BASE, row, VIEWED, Set.of(), false, true).write())
+        assertThat(RowMerge.mergeRow(BASE, row, VIEWED, NO_CHANGES, true).write())
                 .extracting(
                         Put::seqNo, Put::version, put -> put.externalVersion().formatText())
                 .containsExactly(VIEWED.seqNo(), 11L, "10:earlier_put");
-        assertThat(RowMerge.mergeRow(BASE, SOLD, VIEWED, Set.of(), false, true).write())
+        assertThat(RowMerge.mergeRow(BASE, SOLD, VIEWED, NO_CHANGES, true).write())
                 .extracting(Put::version, Put::externalVersion)
                 .containsExactly(4L, ExternalVersion.NONE);
     }
@@ -87,21 +88,22 @@ class RowMergeTest {
     void namesADeleteOrACreationThatConflicts() {
         assertThat(mergeRow(BASE, TOMBSTONE, VIEWED).conflict()).contains("deleted in this row");
         assertThat(mergeRow(BASE, SOLD, TOMBSTONE)).isEqualTo(new RowMerge(null, "is deleted at home"));
-        assertThat(RowMerge.mergeRow(BASE, SOLD, TOMBSTONE, Set.of(), false, true))
-                .isEqualTo(UNCHANGED);
+        assertThat(RowMerge.mergeRow(BASE, SOLD, TOMBSTONE, NO_CHANGES, true)).isEqualTo(UNCHANGED);
         assertThat(mergeRow(null, SOLD, VIEWED)).isEqualTo(new RowMerge(null, "was created by both homes"));
     }
 
     @Test
     void doesNotMergeWithADocumentThatMayBeRecreated() {
+        HomeChanges recreation = new HomeChanges(Set.of(), Set.of(), true, true);
         Put relisted = createPut(3, "{'title':'sofa','status':'open','views':0}");
         Put versioned = createVersionedPut(10, "{'title':'sofa','status':'open','views':0}");
 
         assertThat(List.of(
-                        RowMerge.mergeRow(BASE, SOLD, relisted, Set.of(), true, false),
-                        RowMerge.mergeRow(BASE, SOLD, relisted, null, false, false),
+                        RowMerge.mergeRow(BASE, SOLD, relisted, recreation, false),
+                        RowMerge.mergeRow(
+                                BASE, SOLD, relisted, new HomeChanges(Set.of(), Set.of(), false, false), false),
                         mergeRow(BASE, relisted, SOLD),
-                        RowMerge.mergeRow(BASE, SOLD, versioned, Set.of(), true, false),
+                        RowMerge.mergeRow(BASE, SOLD, versioned, recreation, false),
                         mergeRow(BASE, versioned, SOLD)))
                 .allSatisfy(merge -> {
                     assertThat(merge.write()).isNull();
@@ -109,8 +111,32 @@ class RowMergeTest {
                 });
     }
 
+    @Test
+    void doesNotMergeARelistingWhoseDeleteHadAnEqualVersion() {
+        Put bicycle = createVersionedPut(10, "{'title':'bicycle','status':'open'}");
+        Put sofa = createVersionedPut(11, "{'title':'sofa','status':'open'}");
+        Put sold = new Put(
+                200,
+                1,
+                "a",
+                11,
+                ExternalVersion.parseText("10:earlier_put"),
+                encodeSource("{'title':'bicycle','status':'sold'}"));
+
+        assertThat(mergeRow(bicycle, sofa, sold))
+                .extracting(RowMerge::write, merge -> merge.conflict().contains("deleted and created again"))
+                .containsExactly(null, true);
+    }
+
+    @Test
+    void namesALaterDeleteOfAnIdThatWasATombstoneInTheBase() {
+        assertThat(mergeRow(TOMBSTONE, new Delete(0, 1, "a", 20), createVersionedPut(15, "{}"))
+                        .conflict())
+                .contains("deleted in this row");
+    }
+
     private static RowMerge mergeRow(@Nullable DocumentRecord base, DocumentRecord row, DocumentRecord current) {
-        return RowMerge.mergeRow(base, row, current, Set.of(), false, false);
+        return RowMerge.mergeRow(base, row, current, NO_CHANGES, false);
     }
 
     private static Put createPut(long version, String source) {
