@@ -15,10 +15,10 @@
 | The row is the base, or older. | Nothing; it is no error. |
 | They changed different fields. | Merged. Objects merge by member, and an array is one value. |
 | Both changed a field, and the values differ. | The other fields are merged, and this one is named. |
-| They changed one field to the same number. | Named, because two increments look like this. Home answers such a row as a no-op, so the no-op's position counts too. |
+| They changed one field to the same number. | Named, because two increments look like this. Home answers such a row as a no-op, so the no-op's position counts too. It is no conflict if both have one external version, and only versioned writes changed it at home. |
 | They have different new external versions. | Named, and nothing is merged: a versioned put supersedes the other's fields, and a versioned update does not. |
-| Home has deleted it and created it again, or with `allow_recreate` the row is more than one version past the base. | Named ([1342](bugs/1342-load-merges-into-relisted-id.md)). |
-| Both created the id. | Named, unless the sources are equal. |
+| Home has deleted it and created it again, or with `allow_recreate` the row's versions leave room for that. | Named ([1342](bugs/1342-load-merges-into-relisted-id.md)). |
+| Both created the id. | Named. Of equal sources, only the numbers are. |
 | One is a delete. | The delete wins without `allow_recreate`. Otherwise it is named. |
 | The log has a gap after the fork, and the versions show that it hides a write. | Named, and nothing is merged. |
 | The base is unknown. | Named, and nothing is merged. |

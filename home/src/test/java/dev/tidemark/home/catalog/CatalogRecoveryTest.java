@@ -211,6 +211,18 @@ class CatalogRecoveryTest {
                 .isEqualTo(home.seqNo());
     }
 
+    /** An expected failure: a cluster setting has no position of its last change. Once it passes, keep only the inner assertion. */
+    @Test
+    void revertsTheClusterSettingOfAnEarlierExport() {
+        survivor = createEditor(survivor).updateSettings(Map.of("placement.replace_after", "24h"), List.of());
+        home = createRecovery().mergeCatalogs();
+        survivor = createEditor(survivor).updateSettings(Map.of(), List.of("placement.replace_after"));
+
+        Settings settings = createRecovery().mergeCatalogs().settings();
+
+        assertThatThrownBy(() -> assertThat(settings).isEqualTo(survivor.settings())).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void repeatsClusterSettingsAndTheClusterVersion() {
         home = home.withClusterVersion(ClusterVersion.V0_3);
