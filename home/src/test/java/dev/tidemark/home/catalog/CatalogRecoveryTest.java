@@ -220,7 +220,8 @@ class CatalogRecoveryTest {
 
         Settings settings = createRecovery().mergeCatalogs().settings();
 
-        assertThatThrownBy(() -> assertThat(settings).isEqualTo(survivor.settings())).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> assertThat(settings).isEqualTo(survivor.settings()))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.EncodedCatalog;
+import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.home.CompareCatalogRequest;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestTarget;
@@ -41,7 +42,7 @@ record CatalogClient(RestTarget gateway) {
     }
 
     /**
-     * Returns {@code transition} without the indexes that it would take a name from, and that clients have written. A hold without a backup
+     * Returns {@code transition} without the indexes that it would take a name from or give another layout, and that clients have written. A hold without a backup
      * can begin after such writes. The comparison of the whole catalogs then names those indexes.
      */
     CatalogTransition omitWrittenIndexes(CatalogTransition transition, Catalog home) throws IOException {
@@ -54,7 +55,7 @@ record CatalogClient(RestTarget gateway) {
         for (IndexMetadata index : base.indexes()) {
             boolean losesName = Stream.concat(Stream.of(index.name()), index.aliases().stream())
                     .anyMatch(name -> hasName(home, index, name) && !hasName(survivor, index, name));
-            if (losesName
+            if ((losesName || gainsLayout(home, survivor, index.id()))
                     && findEarliestWrite(index.id(), index.name(), transition.sharedSeqNo())
                             .isPresent()) {
                 writtenIds.add(index.id());
@@ -65,6 +66,19 @@ record CatalogClient(RestTarget gateway) {
                 UnexportedChanges.selectIndexes(base, isKept),
                 UnexportedChanges.selectIndexes(survivor, isKept),
                 transition.sharedSeqNo());
+    }
+
+    /** Nothing would validate the documents of home's clients against such a layout. */
+    private static boolean gainsLayout(Catalog home, Catalog survivor, long indexId) {
+        List<List<JsonNode>> homeLayouts = listLayouts(home, indexId);
+        return !homeLayouts.isEmpty() && !homeLayouts.containsAll(listLayouts(survivor, indexId));
+    }
+
+    private static List<List<JsonNode>> listLayouts(Catalog catalog, long indexId) {
+        return catalog.findIndex(indexId).stream()
+                .flatMap(index -> index.generations().stream()
+                        .map(generation -> ExportTarget.describeLayout(ServedIndex.describeIndex(index, generation))))
+                .toList();
     }
 
     private static boolean hasName(Catalog catalog, IndexMetadata index, String name) {

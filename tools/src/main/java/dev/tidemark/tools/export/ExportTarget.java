@@ -370,7 +370,8 @@ public final class ExportTarget {
             // After a re-seed, the regions would backfill the new layout with documents that only the rows make fit.
             if (transition != null
                     && Objects.requireNonNull(homeCatalog).history().reseedSeqNo() <= sharedSeqNo) {
-                new CatalogClient(gateway).recoverCatalog(transition);
+                CatalogClient client = new CatalogClient(gateway);
+                client.recoverCatalog(client.omitWrittenIndexes(transition, homeCatalog));
             }
             return;
         }
@@ -570,7 +571,7 @@ public final class ExportTarget {
         });
     }
 
-    private static List<JsonNode> describeLayout(ServedIndex index) {
+    static List<JsonNode> describeLayout(ServedIndex index) {
         return List.of(((ObjectNode) index.settings().deepCopy()).remove(DYNAMIC_SETTINGS), index.mappings());
     }
 

@@ -9,8 +9,10 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.DeletedIndex;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -62,6 +64,7 @@ class ExportTargetTest {
     private long lastMissingSeqNo;
     private @Nullable UnexportedChanges unexportedChanges;
     private @Nullable EncodedCatalog exportedCatalog;
+    private @Nullable EncodedCatalog baseCatalog;
 
     @BeforeEach
     void startGateway() throws IOException {
@@ -248,6 +251,32 @@ class ExportTargetTest {
         assertThat(sent.base().decodeCatalog().indexes()).hasSize(hasWrites ? 0 : 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotReplaceTheLayoutOfAnIndexThatClientsWroteBeforeALateHold(boolean hasWrites) throws IOException {
+        Catalog home = createCatalog("{}").withWriteHold(WriteHold.WITHOUT_BACKUP);
+        exportedCatalog =
+                EncodedCatalog.encodeCatalog(createCatalog("{\"properties\":{\"size\":{\"type\":\"long\"}}}"));
+        baseCatalog = EncodedCatalog.encodeCatalog(createCatalog("{}"));
+        setHomeState(home, INDEX);
+        ObjectNode changes = Json.MAPPER.createObjectNode().putNull("cursor");
+        addRoute("/_history/changes", 200, hasWrites ? changes.put("id", "coat").put("seq_no", HOME_SEQ_NO) : changes);
+        addRoute("/_history/catalog/_recover", 200, EncodedCatalog.encodeCatalog(home));
+
+        createTarget(true).prepareIndex();
+
+        CatalogTransition sent =
+                Json.MAPPER.readValue(requestBodiesByPath.get("/_history/catalog/_recover"), CatalogTransition.class);
+        assertThat(sent.survivor().decodeCatalog().indexes()).hasSize(hasWrites ? 0 : 1);
+    }
+
+    private static Catalog createCatalog(String mappingsJson) {
+        var generation =
+                new Generation(1, 1, new Layout(1, 0, false, "{}", mappingsJson), Generation.Source.HOME, Map.of());
+        return EMPTY_CATALOG.withIndexes(
+                List.of(new IndexMetadata(INDEX.id(), "items", List.of(generation), Map.of("us", 1), null)));
+    }
+
     private static Catalog createRecoveredCatalog() {
         return EMPTY_CATALOG.withLastRecovery(
                 new CompletedRecovery(BACKUP_SEQ_NO, RECOVERED_SEQ_NO, HOLD_END_SEQ_NO, null));
@@ -345,7 +374,7 @@ class ExportTargetTest {
                 null,
                 null,
                 exportedCatalog,
-                null,
+                baseCatalog,
                 List.of(),
                 0,
                 lastMissingSeqNo,
