@@ -2,9 +2,9 @@ package dev.tidemark.home.write;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
-import dev.tidemark.core.catalog.VersionedDeletes;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersion.Origin;
+import dev.tidemark.core.record.VersionedDeletes;
 import dev.tidemark.home.store.AttributeState;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentState.Kind;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.VersionedDeletes;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
+import dev.tidemark.core.record.VersionedDeletes;
 import dev.tidemark.tools.load.ExportChecksum;
 import java.io.IOException;
 import java.io.Writer;

@@ -20,6 +20,10 @@ public final class DocumentReader {
     /** Holds the whole document in a row of {@code tidemark export}, or null for a delete. */
     private static final String METADATA_SOURCE_FIELD = "_source";
 
+    /** The keys of a dumped hit or document that do not start with an underscore. */
+    private static final Set<String> HIT_FIELDS =
+            Set.of("found", "sort", "fields", "highlight", "matched_queries", "inner_hits");
+
     static final Set<String> METADATA_FIELDS = Set.of(METADATA_ID_FIELD, METADATA_VERSION_FIELD);
 
     /** {@code version} and {@code externalVersion} are null if the row has none. {@code source} is a null node for a delete. */
@@ -181,11 +185,25 @@ public final class DocumentReader {
         }
     }
 
+    /** Refuses a row whose {@code _source} is one of its fields, and not its whole document. */
+    private void checkNoDataFields(ObjectNode fields) {
+        for (String name : fields.propertyNames()) {
+            if (!(name.startsWith("_")
+                    || HIT_FIELDS.contains(name)
+                    || name.equals(idField)
+                    || name.equals(versionField))) {
+                throw new IllegalArgumentException("[_source] stands for the whole document, so the field [" + name
+                        + "] beside it would be lost; rename [_source], or move the fields into it");
+            }
+        }
+    }
+
     private Document convertRow(Row.Parsed row) {
         ObjectNode source = row.fields();
         checkLateFields(source);
         JsonNode exportedSource = source.path(METADATA_SOURCE_FIELD);
         if (exportedSource.isPojo() || exportedSource.isObject() || exportedSource.isNull()) {
+            checkNoDataFields(source);
             String externalVersion = source.hasNonNull(ExternalVersion.FIELD_NAME)
                     ? source.get(ExternalVersion.FIELD_NAME).asString("")
                     : null;

@@ -502,6 +502,18 @@ class DocumentReaderTest {
         assertThatThrownBy(() -> readAll("a,pickup\nx,2024-01-31 " + slot)).hasMessageContaining("time range");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"site\":\"partner\"}", "null"})
+    void rejectsARowWithFieldsBesideItsSource(String source) throws IOException {
+        String sampledRows = "{\"id\":1,\"title\":\"coat\"}\n".repeat(10_000);
+
+        List<String> lines = readAll(sampledRows + "{\"id\":2,\"title\":\"scarf\",\"_source\":" + source + "}\n"
+                + "{\"id\":3,\"_index\":\"items\",\"sort\":[1],\"_source\":{\"title\":\"hat\"}}");
+
+        assertThat(lines.get(10_000)).startsWith("10001: ").contains("[title] beside it would be lost");
+        assertThat(ids).endsWith("3");
+    }
+
     @Test
     void acceptsOneCurrencyInAField() throws IOException {
         assertThatThrownBy(() -> readAll("a,price\nx,$10\nx,€10\n"))

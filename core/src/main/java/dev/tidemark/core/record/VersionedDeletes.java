@@ -1,6 +1,11 @@
-package dev.tidemark.core.catalog;
+package dev.tidemark.core.record;
 
-import dev.tidemark.core.record.ExternalVersion;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.WrittenPaths;
 import java.util.stream.Stream;
 
 /**
