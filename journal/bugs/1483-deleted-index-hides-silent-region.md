@@ -6,7 +6,9 @@
 
 **Cause.** `load` checked the deleted indexes in its first run, and the regions only in its last. `recover` checks the regions first, so it was not affected.
 
-**Fix.** `load` names the silent regions before it names the deleted indexes.
+**Fix.** The message that advises the option also names the regions that have not reported.
+
+**Wrong first attempt.** Failing on those regions first. Every region is unknown in the first seconds of a term, so that hid the deleted indexes, and `BackupIT` failed.
 
 **Test.** `ExportTargetTest.refusesToEndAHoldWithoutTheWritesOfADeletedIndex`.
 

@@ -324,17 +324,17 @@ public final class ExportTarget {
         }
         List<String> names = changes.listWrittenIndexNames(homeCatalog);
         if (!names.isEmpty() && !allowsMissingWrites) {
-            // The option for the deleted indexes also ends this check, so it must have passed first.
+            // The option for the deleted indexes also ends the check of the regions.
             List<String> regions = new WriteHoldClient(gateway)
                     .checkRegions(header.createCoverage(false))
                     .unknownRegions();
-            if (!regions.isEmpty()) {
-                throw new IOException("the regions " + regions
-                        + " have not reported, and may hold the last writes; reconnect them and load again");
-            }
             throw new IOException(
                     "the indexes " + names + " were written after the backup and then deleted, and no export has those"
-                            + " writes; run 'recover', or accept that their retained copies lack them with --allow-missing-writes");
+                            + " writes; run 'recover', or accept that their retained copies lack them with --allow-missing-writes"
+                            + (regions.isEmpty()
+                                    ? ""
+                                    : ". That option also accepts the loss of later writes, and the regions " + regions
+                                            + " have not reported yet"));
         }
         CatalogTransition transition = changes.createTransition(homeCatalog, sharedSeqNo);
         CatalogClient client = new CatalogClient(gateway);
