@@ -138,7 +138,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [74](074-one-current-relay.md) | fixed | stall | With only one current relay, every read gets 503. This failed fault runs 11 and 12. | `readpoint_one_current_relay` |
 | [75](075-slow-second-copy.md) | open | stall | After the loss of the current copy, a slow one answers nothing. Remaining: a copy slower than `write.min_rate` (shown impossible), or, by choice, one under half of the write rate and over a minute behind. | `flow_slow_second_copy`; fixed part: `flow_slow_second_copy --low-min-rate` |
 | [76](076-relay-restart-during-catch-up.md) | fixed | stall | Two of three nodes restart during a catch-up, and the region answers nothing. | `history_relay_restart_during_catch_up_stops_reads` |
-| [77](077-full-disks-stop-reads.md) | open | stall | Copies on full disks answer 503, although their last state is intact. Remaining, and shown impossible (move to the limits): while another index advances. | `readpoint_full_disks_stop_reads --other-index`; fixed part: `readpoint_full_disks_stop_reads` |
+| [77](077-full-disks-stop-reads.md) | open | stall | Copies on full disks answer 503, although their last state is intact. Remaining: while another index advances, until home has moved a copy to a node with space. | `readpoint_full_disks_stop_reads --other-index`; fixed part: `readpoint_full_disks_stop_reads`, DiskBudgetTest |
 | [78](078-flow-control-turned-off.md) | fixed | promise | Creating an index, or a change of leader, turns flow control off: 20 s of lag. | `history_new_index_disables_flow_control` `history_leader_change_disables_flow_control` |
 | [79](079-shards-starve-relay-peers.md) | fixed | stall | Shards move to the only current relay and starve its peers. This failed fault runs 1, 11 and 12. | `region_shards_starve_relay_peers` † |
 | [80](080-region-follows-minority-log-node.md) | fixed | stall | A region stands while its source relay reaches only a minority log node. | `partition_region_follows_minority_log_node` |
@@ -355,10 +355,10 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [282](282-late-delete-destroys-recreated-index.md) | fixed | loss | A delayed `DELETE /index` deletes the recreated index, and its restore omits the aliases. | CatalogChangeResendTest, HttpServerTest, DocumentStoreTest, DeletedIndexTest, RebuildIT |
 | [283](283-delete-by-query-follows-moved-alias.md) | fixed | loss | A gap in the fix of 259: `_delete_by_query` through a moved alias empties the wrong index. | none |
 | [284](284-delete-by-query-ignores-changed-analysis.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` deletes by the old analysis in a region that awaits its cutover. | none |
-| [285](285-update-consumes-external-version.md) | open | wrong | A counter update consumes the database's next version, so the sale's delete gets 409. Remaining: a document that 0.3.0 updated more than once without a version can still refuse the database's next versions with 409. | `upgrade_earlier_updates_block_versioned_delete`; fixed part: FeedReplayTest |
+| [285](285-update-consumes-external-version.md) | open | wrong | A counter update consumes the database's next version, so the sale's delete gets 409. Remaining: a document that 0.3.0 updated more than once without a version, or once and again after the upgrade, can still refuse the database's next versions with 409. | `upgrade_earlier_updates_block_versioned_delete`; fixed part: FeedReplayTest, WriteRulesTest |
 | [286](286-replay-revives-listing.md) | fixed | wrong | A replayed upsert or update outranks the versioned write or delete after it. | FeedReplayTest WriteRulesTest |
 | [287](287-write-before-load-revives-deleted-document.md) | fixed | loss | After a restore, one update before `load` revives a deleted document. | none |
-| [288](288-update-keeps-other-spelling.md) | open | wrong | An update with another spelling of a path keeps the old value. Remaining: an unmapped dotted key stays if its parent is cleared while already null, gets an array or an object of a script, or is cleared with a hidden field. | none; fixed part: PartialUpdateTest |
+| [288](288-update-keeps-other-spelling.md) | open | wrong | An update with another spelling of a path keeps the old value. Remaining: an unmapped dotted key stays if its parent is cleared while already null beside another change, gets an array or an object of a script, or if either key is hidden. | none; fixed part: PartialUpdateTest |
 | [289](289-update-merges-geo-point.md) | fixed | wrong | An update merges a geo point like an object. | PartialUpdateTest |
 | [290](290-flushed-store-loses-rollback-mark.md) | fixed | wrong | A rollback loses its mark if the store is flushed before the first epoch, and a deleted document is back. | HomeRoleTest |
 | [291](291-generation-reveals-hidden-field.md) | fixed | leak | A preview, a rollback, a region that awaits its cutover, or one of five kinds of rebuild reveals a hidden field. | HiddenFieldsTest, RebuildTest, DefinitionUpdateTest |
@@ -367,14 +367,14 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [294](294-skipped-writes-are-silent.md) | fixed | wrong | `skip_writes_to_deleted` silently drops the edits of a feed that sends a delete and an upsert. | ApiContractIT |
 | [295](295-export-reads-log-of-restored-history.md) | fixed | loss | An export takes its end from a log of the restored history. | none |
 | [296](296-min-watermark-met-by-lost-history.md) | open | wrong | A region meets `min_watermark` without its write, after a restore or in a lost history. Remaining: a cut-off region meets a bare number that both histories have used, which needs a clock that went back. | FreshnessDemandTest; fixed part: `operator_min_watermark_met_by_lost_history --clock-set-back` `operator_min_watermark_met_by_lost_history --clock-set-back --epoch` `core_restore_lowers_seq_no` |
-| [297](297-old-relay-disk-vouches-for-rollback.md) | open | wrong | A lagging relay and one on an old disk follow a rolled-back home. Remaining: a region in which no running relay or index node knows the lost writes follows the new history without a re-seed. | ServedHistoryTest; fixed part: RestoredHomeTest, ServedHistoryTest |
+| [297](297-old-relay-disk-vouches-for-rollback.md) | open | wrong | A lagging relay and one on an old disk follow a rolled-back home. Remaining: a region in which no reachable relay, index node or running gateway knows the lost writes follows the new history without a re-seed. | ServedHistoryTest; fixed part: RestoredHomeTest, ServedHistoryTest, `readpoint_gateway_follows_restored_history` `readpoint_gateway_follows_restored_history --exported` |
 | [298](298-emptied-nodes-start-new-history.md) | fixed | wrong | Emptied log nodes with an outdated `cluster.yaml` start a new history. | `operator_emptied_nodes_with_outdated_config --paused` |
-| [299](299-write-after-lost-disks-revives-document.md) | open | loss | After emptied or rolled-back log disks, a write before `load` revives a deleted document. Remaining: `load` names a document that was written before the region reported the loss, but does not merge it. | `operator_rollback_without_hold_loses_update`; fixed part: `operator_rollback_without_hold_loses_update --after-report` |
+| [299](299-write-after-lost-disks-revives-document.md) | fixed | loss | After emptied or rolled-back log disks, a write before `load` revives a deleted document, or wins over a lost update. | LostWriteDetectorTest, DocumentHistoryTest, LogNodeExportTest; `operator_rollback_without_hold_loses_update` |
 | [300](300-slow-leader-stays-leader.md) | fixed | promise | A slow leader stays leader. | LeadershipPolicyTest, NodeFailureIT |
 | [301](301-batch-job-delays-sales.md) | fixed | promise | A batch job delays deletes by seconds and starves searches. | none |
 | [302](302-wan-bytes-jump.md) | fixed | promise | `wan_bytes` jumps after a change of leader. | RegionMonitorTest |
-| [303](303-slow-source-keeps-its-subscribers.md) | open | promise | One slow log node or relay lets a region's lag grow without bound. Remaining: a slow node beside a dead one keeps its subscribers. | none; fixed part: SlowNodeTest |
-| [304](304-log-node-that-sends-slowly.md) | open | promise | A log node that only sends slowly keeps its WAN streams. Remaining: so does one that is slow only towards other regions, or alone in its region. | none; fixed part: SlowNodeTest |
+| [303](303-slow-source-keeps-its-subscribers.md) | fixed | promise | One slow log node or relay lets a region's lag grow without bound, also beside a dead one. | SlowNodeTest |
+| [304](304-log-node-that-sends-slowly.md) | open | promise | A log node that only sends slowly keeps its WAN streams. Remaining: so does one that is slow only towards other regions, or alone in its region. | SlowNodeTest; fixed part: SlowNodeTest |
 | [329](329-floor-from-another-history.md) | fixed | wrong | A relay takes its floor from a rolled-back home, and the watermark falls. | HomeFloorTest |
 | [330](330-late-clock-gives-no-rollback-mark.md) | fixed | wrong | A rollback gets no mark if the clock is behind the last term. | HomeRoleTest |
 | [331](331-lost-point-published-after-entry.md) | fixed | wrong | Two relays serve the lost history after the third has left it; after a disk loss, the region changes its history. | HomeFloorTest |
@@ -411,7 +411,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [469](469-abandoned-log-begins-write-hold.md) | fixed | stall | One log node with an abandoned disk begins a write hold. | `homelog_newer_disk_after_rollback_loses_writes` |
 | [480](480-restore-resets-voting-sets.md) | fixed | stall | A restore with `--replace-topology` reset the voting sets of surviving regions. | BackupTest |
 | [500](500-spares-elect-second-leader.md) | fixed | stall | After a move of home, spare log nodes with older logs elect a second leader. | LogMembershipTest |
-| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes, which are lost. Remaining: it still does if its disks and `cluster.yaml` name no other region, or if it reaches only a removed or rolled-back one. | TopologyGossipTest; fixed part: `homelog_old_home_restored_after_move` |
+| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes, which are lost. Remaining: it still does if its disks and `cluster.yaml` name no other region, or if it reaches only removed or rolled-back ones (two of them, from four regions on). | TopologyGossipTest; fixed part: `homelog_old_home_restored_after_move` |
 | [540](540-hidden-field-outlasts-first-cutover.md) | fixed | leak | A connected region returns a newly hidden field after another's cutover, or any region after the acknowledgement of the mapping. | `security_lagging_region_returns_hidden_field --cut`, RebuildTest, GatewayRoleTest |
 | [650](650-recover-skips-region-with-log-node.md) | fixed | loss | `recover` continues without a region that has a log node and the last writes. | `operator_recover_skips_region` |
 | [660](660-quantization-loses-neighbors.md) | fixed | wrong | Quantized vectors could miss almost every neighbor beside an outlier, in tight clusters, or for a short query. | VectorRecallTest |
@@ -425,17 +425,17 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [761](761-ready-before-recovery.md) | fixed | promise | `/_ready` is 200 before the node has recovered. | GatewayRoleTest |
 | [762](762-hibernate-search-does-not-boot.md) | fixed | promise | Hibernate Search does not boot. | IndexExpressionTest, IndexConditionTest, ClientExamplesIT |
 | [780](780-recover-deletes-new-index.md) | fixed | loss | Given a backup of the recovered home, `recover` deletes an index that was created there. | `operator_recover_deletes_new_index` |
-| [820](820-rebuild-causes-refusals.md) | open | promise | A rebuild makes a busy region refuse searches. Remaining: 0.3% at the regional peak. | CpuSchedulerTest, StarvationTimerTest |
-| [821](821-rebuild-leaves-cores-idle.md) | open | promise | A rebuild takes many minutes beside idle cores. Remaining: seven minutes at the regional peak. | ParallelLoadTest, CpuSchedulerTest |
+| [820](820-rebuild-causes-refusals.md) | fixed | promise | A rebuild makes a busy region refuse searches. | CpuSchedulerTest, StarvationTimerTest |
+| [821](821-rebuild-leaves-cores-idle.md) | open | promise | A rebuild takes many minutes beside idle cores. Remaining: seven minutes or more at the regional peak, because one node indexes each shard. | `rebuild_leaves_copies_idle`; fixed part: ParallelLoadTest, CpuSchedulerTest |
 | [800](800-value-count-selects-from-empty-sample.md) | fixed | promise | Every `value_count` aggregation gets 400. | SearchPageTest |
 | [801](801-weekly-count-differs-from-opensearch.md) | fixed | wrong | No bug of Tidemark: one weekly count differed from OpenSearch's, which was wrong. | none |
-| [822](822-rebuilt-shard-stays-unmerged.md) | open | promise | A rebuilt shard cuts over unmerged, and searches get 429 for minutes. |  |
+| [822](822-rebuilt-shard-stays-unmerged.md) | fixed | promise | A rebuilt shard cuts over unmerged, and searches get 429 for minutes. | FinalMergeTest |
 | [840](840-icu-filter-reorders-marks-without-limit.md) | fixed | stall | An ICU token filter takes over 30 s for one document. |  |
 | [841](841-icu-transform-undercharges-ideographs.md) | fixed | stall | `icu_transform` is charged too few steps for Han text. |  |
 | [842](842-more-like-this-ignores-exhausted-budget.md) | fixed | wrong | `more_like_this` finds nothing for a document with millions of values. |  |
 | [843](843-aggregation-named-more-like-this.md) | fixed | promise | An aggregation named `more_like_this` cannot contain that query. |  |
 | [844](844-nested-object-ignores-deadline.md) | fixed | stall | A `nested` query does not check its deadline within an object. |  |
-| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with two old or empty relay disks, and its watermark falls. Remaining: it still falls if no index node knows the later point, and home is unreachable or had no report of it. | `readpoint_old_and_empty_relay_disks`; fixed part: `readpoint_old_and_empty_relay_disks --connected` `readpoint_old_and_empty_relay_disks --connected --both-old` |
+| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with two old or empty relay disks, and its watermark falls. Remaining: it still falls if no index node or running gateway knows the later point, and home is unreachable or had no report of it. | `readpoint_old_and_empty_relay_disks`; fixed part: `readpoint_old_and_empty_relay_disks --connected` `readpoint_old_and_empty_relay_disks --connected --both-old` `readpoint_old_and_empty_relay_disks --running-gateway` |
 
 ## Found in 0.4.0 or since
 
@@ -451,7 +451,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [877](877-merge-ignores-nested-mapping.md) | fixed | wrong | The merge takes paths inside `nested` for unmapped: points are erased, and a cleared value still matches. | PartialUpdateTest, UpdateShortcutTest |
 | [878](878-object-erases-geo-point.md) | fixed | wrong | `{}` or an unknown key erases a geo point. | PartialUpdateTest, UpdateShortcutTest |
 | [879](879-increment-overflows-derived-field.md) | fixed | wrong | An increment overflows a nested field, multi-field or copy target, and gets 200. | ScriptedUpdateTest, UpdateShortcutTest |
-| [880](880-replay-keeps-outdated-content.md) | open | loss | A replayed feed of partial updates turns `sold` back into `open`. Remaining: a feed without external versions. | `writes_unversioned_replay_keeps_outdated_content` FeedReplayTest, PartialUpdateTest |
+| [880](880-replay-keeps-outdated-content.md) | open | loss | A replayed feed of partial updates turns `sold` back into `open`. Remaining: a feed without external versions whose replayed update exceeds a limit, or meets a value of another shape. | `writes_unversioned_replay_keeps_outdated_content` PartialUpdateTest; fixed part: `writes_unversioned_replay_keeps_outdated_content --partial-point` `writes_unversioned_replay_keeps_outdated_content --cleared-object` FeedReplayTest |
 | [881](881-bulk-executes-after-429.md) | fixed | wrong | A bulk refuses an item with 429 and saves a later one, so the documented retry revives a deleted listing. | BulkRefusalOrderTest |
 | [882](882-corrupt-update-file-is-served.md) | fixed | wrong | A flipped bit in an update file gives a wrong price with status 200. Zeros give the price from before every update. | CorruptReadTest |
 | [883](883-writer-trusts-block-for-a-second.md) | fixed | wrong | Without searches, a replica trusts a block for 1 s, not 10 ms, and loses a delete for good. | CorruptReadTest |
@@ -469,14 +469,14 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [895](895-newer-export-loses-during-hold.md) | fixed | loss | During a hold, an older export's rows win over a newer one's. | ExportTargetTest |
 | [896](896-log-export-stops-at-corrupt-entry.md) | fixed | loss | `export --data-dir` ends at a corrupt entry with exit code 0, and lacks 16 of 20 writes. | HomeRoleTest |
 | [897](897-replaced-home-serves-backup.md) | fixed | wrong | After the documented restore, home's region serves deleted listings as fresh for the whole hold. | WriteHoldReadTest, CandidateSelectorTest, BackupIT |
-| [898](898-recover-omits-deleted-indexes.md) | open | loss | Deleted indexes lose their later writes or vanish, and a purged one returns. Remaining: `export --data-dir` omits the writes of an index that the fenced home has deleted. | LogNodeExportTest; fixed part: CatalogRecoveryTest, ExportTargetTest, BackupIT |
+| [898](898-recover-omits-deleted-indexes.md) | fixed | loss | Deleted indexes lose their later writes or vanish, and a purged one returns. | LogNodeExportTest, CatalogRecoveryTest, ExportTargetTest, BackupIT |
 | [899](899-recover-reverts-canary-region.md) | fixed | leak | A canary region reverts, and returns its hidden field. | CatalogRecoveryTest |
 | [900](900-export-lacks-indexing-version.md) | fixed | loss | The indexing version is not exported: saved documents are rejected, or a rebuild is silently undone. | CatalogRecoveryTest |
 | [901](901-recover-fails-after-in-place-change.md) | fixed | stall | After a synonym edit or a new field, `recover` fails, and all writes stay refused. | CatalogRecoveryTest, BackupIT |
 | [902](902-recover-refused-in-old-region.md) | fixed | stall | It fails through every region, with a false reason, while the survivor runs 0.3.0. | RecoverCommandTest |
 | [903](903-load-keeps-removed-threshold.md) | fixed | promise | A removed slow log threshold returns. | ExportTargetTest |
 | [904](904-fence-takes-only-direct-link.md) | fixed | loss | The fence takes only the direct link, so an old home that reconnects through a third region keeps confirming writes. | TopologyGossipTest, LogMembershipTest |
-| [905](905-two-homes-lose-saved-update.md) | open | loss | Both homes confirm writes during the cut, and `load` rejects the old home's `sold`. Remaining: after an interrupted load, the next one names a changed document instead of merging it. | LogNodeExportTest; fixed part: `operator_two_homes_lose_saved_update` |
+| [905](905-two-homes-lose-saved-update.md) | fixed | loss | Both homes confirm writes during the cut, and `load` rejects the old home's `sold`. | LogNodeExportTest, DocumentHistoryTest, BackupIT; `operator_two_homes_lose_saved_update` |
 | [906](906-newer-index-loses-identity.md) | fixed | loss | An index that is newer than the backup loses its identity: a delete is lost, or two indexes merge. | CatalogRecoveryTest, ExportTargetTest |
 | [907](907-restarted-old-home-never-rejoins.md) | fixed | stall | An old home that restarts during the cut never joins the new one. | TopologyGossipTest |
 | [908](908-pipeline-skips-changes.md) | fixed | loss | The documented `tidemark changes` pipeline skips 280 of 300 deletes after a stop. | `changes_pipeline_crash_skips_changes` ChangesCommandTest, ChangeFeedIT |
@@ -494,8 +494,8 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [920](920-revoked-key-waiting-write.md) | fixed | loss | A write or `DELETE /index` that waits for a leader executes over 10 s after its key's revocation. | RoutingHomeClientTest, CatalogChangeResendTest, WriteForwarderTest, BulkRefusalOrderTest, WriteLeaseTest |
 | [921](921-template-copies-hidden-field.md) | fixed | leak | A template's `copy_to` gives a `read` key a hidden, unmapped field. | HiddenFieldsTest, RebuildTest |
 | [922](922-script-error-reveals-hidden-number.md) | fixed | leak | Script errors give a `write` key the exact value of a hidden number. The status of an increment, the change feed and a repeated write confirm guesses. | ScriptedUpdateTest, UpdateRoleTest |
-| [923](923-removed-node-keeps-access.md) | open | leak | A removed node's certificate keeps full access. Remaining: after a removal before cluster version 0.5, or one that a restore has forgotten. | MembershipTest, CatalogRecoveryTest; fixed part: `security_removed_node_keeps_access`, TransportTlsTest, RaftTlsTest |
-| [924](924-empty-key-file-revokes-keys.md) | open | stall | An `api-keys.txt` that is empty or partial during a copy revokes keys. Remaining: a paused copy of a file without the comment lines that `init` now writes. | KeyReloadTest |
+| [923](923-removed-node-keeps-access.md) | open | leak | A removed node's certificate keeps full access. Remaining: after a restore, until they are removed again, for a log node that works in the restored home, and for the nodes of a region that has since lost two voting relays or was removed. | CatalogRecoveryTest; fixed part: `security_removed_node_keeps_access`, `security_restore_returns_access_to_removed_node`, MembershipTest, TransportTlsTest, RaftTlsTest |
+| [924](924-empty-key-file-revokes-keys.md) | open | stall | An `api-keys.txt` that is empty or partial during a copy revokes keys. Remaining: a copy that pauses for over 1 s, of a file without the comment lines that `init` now writes. | KeyReloadTest |
 | [925](925-errors-repeat-control-characters.md) | fixed | promise | Commands print control characters of their input, and echo a key in a refused `--url`. | ErrorOutputTest DocumentOutputTest |
 | [926](926-distinct-terms-crash-loop.md) | fixed | crash | Saved documents with many distinct terms end every node, again at each restart. | OversizedBuffersTest |
 | [927](927-nested-tokens-crash-loop.md) | fixed | crash | So do saved documents with many nested tokens. | OversizedBuffersTest |
@@ -535,7 +535,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [961](961-cancel-drain-refuses-drained-node.md) | fixed | promise | `cancel-drain` gets 400 once `drain` has returned. | HomeMoveTest, `operator_cancel_drain_refuses_drained_node` |
 | [962](962-command-refuses-documented-options.md) | fixed | promise | `rebuild` refuses `--setting sort=null`, and options beside `--file`. | `rebuild_command_refuses_documented_options`, RebuildCommandTest |
 | [963](963-factor-of-nested-path.md) | fixed | promise | `field_value_factor` of a `nested` path gets 500, and reads internal fields. | NestedScoreTest |
-| [964](964-price-change-moves-document.md) | open | promise | After the upgrade, a first price change can move a document in `_doc` order. | `upgrade_price_change_moves_document` |
+| [964](964-price-change-moves-document.md) | fixed | promise | After the upgrade, a first price change can move a document in `_doc` order. | `upgrade_price_change_moves_document` AttributeUpdateTest |
 | [965](965-health-reports-version-before-reads.md) | fixed | promise | Health shows version 0.4 before that gateway accepts its features. | `upgrade_health_reports_version_before_reads`, GatewayRoleTest |
 | [966](966-nested-exists-omits-objects.md) | fixed | loss | `exists` of an object inside `nested` omits matches, and a delete by query removes them. | NestedQueryTest |
 | [967](967-restore-revives-strict.md) | fixed | loss | Restoring an index with a held region revives `dynamic: strict` and a forbidden rollback. A delete by query then removes a non-match. | CanaryRegionTest |
@@ -558,7 +558,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [1001](1001-setting-acknowledged-before-served.md) | fixed | promise | `PUT _settings` is acknowledged before the region serves it. | `readpoint_setting_acknowledged_before_served`, GatewayRoleTest |
 | [1002](1002-month-retention-purges-after-minute.md) | fixed | loss | `deleted_retention: 1M` purges a deleted index after a minute. | MonthUnitTest |
 | [1003](1003-cumulative-patch-overloads-link.md) | fixed | promise | A job of increments overloads a link, because flow control ignores the size of their records. | AttributeUpdateCostTest |
-| [1010](1010-abandoned-bulk-revives-deleted.md) | open | loss | An abandoned bulk executes after the feed's later, confirmed delete. Remaining: for about 100 ms, an abandoned write can replace a later one; a delete only if its request had met another delete (WriteLeaseTest). | none; fixed part: `feed_abandoned_bulk_revives_deleted` `feed_abandoned_bulk_revives_deleted --kill-gateway` † |
+| [1010](1010-abandoned-bulk-revives-deleted.md) | open | loss | An abandoned bulk executes after the feed's later, confirmed delete. Remaining: for about 100 ms, an abandoned write can replace a later one if its request had already waited for another write (WriteLeaseTest). | none; fixed part: `feed_abandoned_bulk_revives_deleted` `feed_abandoned_bulk_revives_deleted --kill-gateway` † |
 | [1011](1011-load-merges-rows-without-id.md) | fixed | loss | `load` merges the rows whose id is `NULL` or a rounded number. | SourceConverterTest |
 | [1012](1012-load-rounds-numbers.md) | fixed | wrong | `load` saves rounded numbers. | SourceConverterTest |
 | [1013](1013-load-moves-year-to-future.md) | fixed | wrong | `--date-format dd.MM.yy` reads 99 as 2099. | SourceConverterTest |
@@ -566,7 +566,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [1015](1015-load-ignores-gzip-member.md) | fixed | loss | `load` exits with 0 after half of a damaged gzip file. | DocumentReaderTest |
 | [1016](1016-repeated-page-gets-413.md) | fixed | promise | A repeated page of changes keeps its memory, and gets 413. | PageReservationTest, ChangePollTest |
 | [1020](1020-recover-skips-gap-of-lagging-region.md) | fixed | loss | `recover --allow-missing-deletes` discards writes that a reachable region serves. | IndexExportTest, RegionEvidenceTest |
-| [1021](1021-recover-omits-writes-during-reseed.md) | open | loss | `recover` omits the writes that were saved during an unfinished re-seed. Remaining: those that only a region has which returned over 60 s after the re-seed. | RelayTreeTest; fixed part: IndexExportTest, HistoryTest |
+| [1021](1021-recover-omits-writes-during-reseed.md) | fixed | loss | `recover` omits the writes that were saved during an unfinished re-seed. | RelayTreeTest, IndexExportTest, HistoryTest |
 | [1022](1022-recover-fails-during-home-backfill.md) | fixed | stall | `recover` fails while the restored home's region backfills. | RegionEvidenceTest |
 | [1023](1023-recover-drops-announced-filter.md) | fixed | leak | `recover` drops a rebuild whose `_source` filter every region applies. | CatalogRecoveryTest, CanaryRegionTest |
 | [1024](1024-repeated-recover-ends-hold.md) | fixed | loss | A repeated `recover` ends the hold without its exports. | RegionEvidenceTest |
@@ -590,7 +590,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [1145](1145-accepts-rounded-copies-and-null-ids.md) | fixed | loss | `load` merges rows whose id is `NaN`, `Null`, `#REF!`, or `"NULL"` in NDJSON. | `load_accepts_rounded_copies_and_null_ids --ids` SourceConverterTest |
 | [1150](1150-local-up-fails-during-write-hold.md) | fixed | stall | After the fix of 350, `local up` fails on a restored home that holds writes. | `operator_move_home_lowers_watermark` |
 | [1200](1200-alias-move-leaks-reservation.md) | fixed | stall | An alias move leaks a document's reservation, and writes stop. | ExpensiveWriteTest |
-| [1201](1201-oversized-documents-during-rebuild.md) | open | crash | During a rebuild, oversized nested documents exhaust a heap of 512 MB, again at each restart. | `stress_oversized_documents_during_rebuild --nested --heap 512m` |
+| [1201](1201-oversized-documents-during-rebuild.md) | fixed | crash | During a rebuild, oversized nested documents exhaust a heap of 512 MB, again at each restart. | `stress_oversized_documents_during_rebuild --nested --heap 512m` OversizedBuffersTest |
 | [1220](1220-second-changes-run-applies-outdated-page.md) | fixed | wrong | A second `changes` with the same cursor file leaves a deleted listing in the copy. | ChangesCommandTest |
 | [1221](1221-trigger-reads-temporary-table.md) | fixed | wrong | The PostgreSQL trigger reads a session's temporary table in place of `listings`. | ClientExamplesIT |
 | [1222](1222-load-reads-compact-dates-as-1970.md) | fixed | wrong | `load` saves compact dates as epoch milliseconds under a `format` with `epoch_millis`. | SourceConverterTest |
@@ -601,12 +601,12 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [1240](1240-derived-delete-revives-listing.md) | fixed | wrong | A delete that `--allow-missing-deletes` derives keeps the backup's external version, so a replay revives the listing. | LostDeleteTest |
 | [1241](1241-recover-accepts-older-backup.md) | fixed | loss | `recover --allow-missing-deletes` accepts an older backup than the restored one, and deleted listings return. | IndexExportTest, ExportTargetTest |
 | [1242](1242-added-region-misses-new-home.md) | fixed | stall | After `restore --home`, `recover` awaits a region that is newer than the backup and cannot find the new home. | RegionEvidenceTest, IndexExportTest |
-| [1243](1243-abandoned-restore-fences-old-home.md) | open | stall | A restore in another region that is abandoned during its hold fences the intact home. | `operator_abandoned_restore_fences_old_home` |
+| [1243](1243-abandoned-restore-fences-old-home.md) | fixed | stall | A restore in another region that is abandoned during its hold fences the intact home. | TopologyGossipTest, `operator_abandoned_restore_fences_old_home` |
 | [1260](1260-recovery-removes-written-index.md) | fixed | loss | During a write hold that began late, a recovery deletes an index that clients have written since. | ExportTargetTest |
 | [1261](1261-second-load-reverts-later-write.md) | fixed | loss | After a load without the directories of `recover`, the next one merges a row again over a later write. | BackupIT |
 | [1280](1280-load-converts-for-rebuild-target.md) | fixed | wrong | During a rebuild from `keyword` to a number, `load` alters the text. | SourceConverterTest |
 | [1281](1281-load-rejects-point-and-nested-columns.md) | fixed | promise | `load` rejects every CSV row with columns of a `geo_point` or a `nested` field. | SourceConverterTest |
-| [1290](1290-limits-reveal-size-of-hidden-values.md) | open | leak | The status of an update tells a `write` key the total size of a document's hidden values, and whether some hidden keys exist. | ScriptedUpdateTest |
+| [1290](1290-limits-reveal-size-of-hidden-values.md) | open | leak | The status of an update tells a `write` key the total size of a document's hidden values, and whether some hidden keys exist. Remaining: hidden values above about a quarter of `limits.max_document_bytes`, and the length of a hidden searchable number. | ScriptedUpdateTest |
 | [1310](1310-paced-feed-stays-throttled.md) | fixed | stall | After an overload, a paced feed keeps getting 429 while searches queue. | FlowControlTest |
 | [1340](1340-second-load-reverts-later-write.md) | fixed | loss | The second load that `load` advises applies a row again, over a later write. The same as 1261. | BackupIT |
 | [1341](1341-restarted-region-refuses-reads-during-hold.md) | fixed | stall | Caused by the fix of 860: a region that restarts without its markers answers 503 for the whole write hold. | `readpoint_power_loss_during_hold_stops_reads` |
@@ -614,9 +614,35 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [1360](1360-distant-bulk-starves-beside-deletes.md) | fixed | stall | After the fix of 1010, a distant bulk waits one round trip for each recently deleted id, and ends with 429. | WriteLeaseTest |
 | [1361](1361-abandoned-edit-revives-deleted.md) | fixed | loss | An abandoned bulk of a delete and an index operation recreates a document after its confirmed delete. | WriteLeaseTest |
 | [1380](1380-stats-count-recovering-replica.md) | fixed | wrong | `_stats` counts a replica that is still replaying, with every shard successful. | StatsRoutesTest |
-| [1381](1381-cancelled-drain-demotes-working-member.md) | open | stall | `cancel-drain` makes a working member the spare, and keeps the dead successor. | `homelog_cancelled_drain_demotes_working_member` |
-| [1400](1400-merge-overwrites-restored-value.md) | open | loss | `load` silently overwrites a field that home has changed and changed back, if home has also changed another. | RowMergeTest |
-| [1401](1401-repeated-load-omits-increment.md) | fixed | loss | After a partial merge, a repeated load exits with 0 and no longer names a missing increment. | RowMergeTest |
+| [1381](1381-cancelled-drain-demotes-working-member.md) | fixed | stall | `cancel-drain` makes a working member the spare, and keeps the dead successor. | LogNodeDrainTest, `homelog_cancelled_drain_demotes_working_member` |
+| [1400](1400-merge-overwrites-restored-value.md) | fixed | loss | `load` silently overwrites a field that home has changed and changed back, if home has also changed another. | DocumentHistoryTest, BackupIT |
+| [1401](1401-repeated-load-omits-increment.md) | fixed | loss | After a partial merge, a repeated load exits with 0 and no longer names a missing increment. | DocumentHistoryTest |
+| [1421](1421-icu-string-range-ends-leader.md) | fixed | crash | An ICU set with a range of strings exhausts the leader's heap. | AnalysisComponentsTest |
+| [1422](1422-feed-compiles-schema-on-transport-thread.md) | fixed | stall | The change feed compiles a changed definition on the transport's thread, and the node counts as down. | ChangePollTest |
+| [1440](1440-load-drops-fields-beside-source.md) | fixed | loss | `load` silently drops the fields beside a row's `_source`, or deletes the id. | DocumentReaderTest |
+| [1460](1460-load-merges-relisting-after-equal-delete.md) | fixed | wrong | `load` merges a sale into a relisted id whose delete had an equal external version. | RowMergeTest |
+| [1461](1461-load-drops-equal-increment.md) | fixed | loss | `load` drops an equal increment of a new counter, or one before a common versioned update, without naming it. | DocumentHistoryTest |
+| [1462](1462-load-drops-later-delete.md) | fixed | loss | `load` drops the old home's delete of an id that was a tombstone in the base. | RowMergeTest |
+| [1463](1463-load-deletes-relisting-after-rebuilt-setting.md) | fixed | loss | `load` deletes a relisting if rebuilds have set and reset `allow_recreate`. | CatalogRecoveryTest |
+| [1464](1464-late-hold-recovery-unindexes-document.md) | fixed | wrong | In a late write hold, `recover` copies a mapping that saved documents do not fit, and searches omit them. | ExportTargetTest |
+| [1480](1480-change-reverted-between-two-exports.md) | open | loss | A change that was reverted between two exports stays at home. Remaining: a cluster setting, and an index that was created and purged. | CatalogRecoveryTest; fixed part: CatalogRecoveryTest, ExportTargetTest |
+| [1481](1481-recover-exempts-home-that-has-moved.md) | fixed | loss | After a move of home, `recover` does not await the backup's home. | SurvivingHistoryTest |
+| [1482](1482-export-makes-old-tombstone-versioned.md) | fixed | wrong | After `export` and `load`, a tombstone of 0.3.0 refuses `_create` with 410. | LogNodeExportTest |
+| [1483](1483-deleted-index-hides-silent-region.md) | fixed | loss | `load` advises `--allow-missing-writes` for a deleted index before it has checked for silent regions. | ExportTargetTest |
+| [1490](1490-three-log-regions-cannot-return-to-one.md) | fixed | promise | A healthy log in three regions cannot return to one region. | HomeMoveTest |
+| [1491](1491-replacement-promotes-dead-spare.md) | fixed | stall | `cluster replace` promotes a dead spare instead of the new node. | HomeMoveTest |
+| [1492](1492-restore-in-log-region-needs-every-node.md) | fixed | stall | After `restore --home` in a region with log nodes, the loss of one restored node stops writes. | BackupTest, `operator_restore_in_log_region_needs_every_node` |
+| [1493](1493-gateway-never-learns-restored-log-nodes.md) | fixed | stall | After `restore --home`, a gateway of a third region does not learn of the restored log nodes. | TopologyGossipTest |
+| [1500](1500-reservation-delays-normal-writes.md) | fixed | stall | Normal writes wait behind a job, without a timeout, for a reserved document. | LowPriorityTest, ExpensiveWriteTest |
+| [1501](1501-added-key-undoes-revocation.md) | fixed | leak | `init --add-key` can undo a concurrent revocation. | KeyFileEditorTest |
+| [1510](1510-ended-generation-awaits-second-copy.md) | fixed | stall | A catch-up waits for a second copy of a generation that has ended, and holds every index. | CandidateSelectorTest |
+| [1511](1511-new-index-on-hung-disk-stalls-region.md) | fixed | stall | A new index without replicas on a hung disk stalls every index of its region. | `readpoint_restore_beside_hung_disk_stalls_region --create` |
+| [1512](1512-second-hold-for-one-loss.md) | fixed | stall | A second write hold begins after `recover`, if an emptied region has served a lost position. | LostWriteDetectorTest |
+| [1520](1520-commits-take-whole-buffer-pool.md) | fixed | crash | At a start, each commit can keep twice the node's buffer pool on the heap. | OversizedBuffersTest |
+| [1521](1521-large-document-beside-large-requests.md) | open | crash | A document at the limit on tokens, beside a large bulk, exhausts a heap of 512 MB. Remaining: beside every other kind of request at its limit. | `stress_all_requests_at_limits`; fixed part: OversizedBuffersTest |
+| [1522](1522-written-paths-outgrow-catalog.md) | fixed | crash | The written paths of many indexes can outgrow a Raft entry. | WrittenPathLimitTest |
+| [1523](1523-large-definitions-on-control-lane.md) | fixed | stall | Definitions and catalogs of megabytes use the lane of the heartbeats. | HomeSenderTest |
+| [1524](1524-failed-handler-leaves-request-open.md) | fixed | stall | A failure in the handler of a response leaves its request without an answer. | HomeSenderTest |
 
 ## Limits for which no fix is known
 
