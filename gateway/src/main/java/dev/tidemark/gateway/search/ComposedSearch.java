@@ -26,10 +26,11 @@ final class ComposedSearch {
             return new SearchOperation(search, task, session, limits, responseByteCount).executeSearch();
         }
         boolean hybrid = HybridSearch.isHybrid(search.body());
-        Search filtered = hybrid ? HybridSearch.moveFilterIntoQueries(search) : search;
+        boolean rewritable = NeighborClauses.isRewritable(search.body(), session);
+        Search filtered = hybrid ? HybridSearch.moveFilterIntoQueries(search, rewritable) : search;
         Function<Search, SubSearches> factory =
                 parent -> new SubSearches(parent, task, session, limits, responseByteCount);
-        CompletableFuture<Search> resolved = NeighborClauses.isRewritable(filtered.body(), session)
+        CompletableFuture<Search> resolved = rewritable
                 ? NeighborClauses.resolveNeighbors(factory.apply(filtered)).thenApply(filtered::withBody)
                 : CompletableFuture.completedFuture(filtered);
         return resolved.thenApply(factory)

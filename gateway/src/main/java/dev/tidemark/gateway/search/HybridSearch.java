@@ -71,13 +71,16 @@ final class HybridSearch {
         reader.rejectUnreadKeys();
     }
 
-    /** Returns {@code search} with its {@code filter} in each subquery, and in each {@code knn} of those. */
-    static Search moveFilterIntoQueries(Search search) {
+    /**
+     * Returns {@code search} with its {@code filter} in each subquery, and in each {@code knn} of those. If {@code rewritable}, a
+     * {@code knn} in that filter becomes exact, so that all of its copies have the same neighbors.
+     */
+    static Search moveFilterIntoQueries(Search search, boolean rewritable) {
         ObjectNode body = search.body().deepCopy();
         if (!(body.at("/query/hybrid") instanceof ObjectNode hybrid) || !hybrid.hasNonNull("filter")) {
             return search;
         }
-        JsonNode filter = hybrid.remove("filter");
+        JsonNode filter = rewritable ? NeighborClauses.makeExact(hybrid.remove("filter")) : hybrid.remove("filter");
         List<JsonNode> queries = new JsonObjectReader(hybrid, "hybrid", "parsing_exception").listNodes("queries");
         if (queries.size() <= MAX_QUERY_COUNT) {
             hybrid.putArray("queries")

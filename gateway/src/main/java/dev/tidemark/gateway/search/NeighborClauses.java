@@ -53,14 +53,18 @@ final class NeighborClauses {
     /** Returns a copy of {@code body} whose clauses find the nearest documents, on every replica. */
     static JsonNode makeExact(JsonNode body) {
         JsonNode copy = body.deepCopy();
-        listClauses(copy).forEach(clause -> clause.parameters().put(NeighborRequest.EXACT_KEY, true));
+        markExact(copy);
         return copy;
+    }
+
+    private static void markExact(JsonNode parent) {
+        listAllClauses(parent).forEach(clause -> clause.parameters().put(NeighborRequest.EXACT_KEY, true));
     }
 
     /** Returns a copy of {@code query} whose clauses choose their neighbors among the matches of {@code filter}. */
     static JsonNode addFilter(JsonNode query, JsonNode filter) {
         JsonNode copy = query.deepCopy();
-        List<Clause> clauses = listClauses(copy);
+        List<Clause> clauses = listAllClauses(copy);
         NeighborRequest.checkQueryCount(clauses.size());
         for (Clause clause : clauses) {
             ObjectNode parameters = clause.parameters();
@@ -88,6 +92,7 @@ final class NeighborClauses {
         if (hitCount < 1 || hitCount > searches.limits().maxResultWindow()) {
             // No search returns that many hits. The next one reports an invalid k.
             clause.parameters().put(NeighborRequest.EXACT_KEY, true);
+            markExact(clause.parameters());
             return CompletableFuture.completedFuture(null);
         }
         ObjectNode unboosted = clause.parameters().deepCopy().without("boost");
@@ -106,20 +111,34 @@ final class NeighborClauses {
         });
     }
 
-    /** Omits a clause in the filter of another. A field or an aggregation may be named {@code knn}, but then has no such parameters. */
+    /** Includes a clause in the filter of another. */
+    private static List<Clause> listAllClauses(JsonNode parent) {
+        List<Clause> clauses = new ArrayList<>();
+        for (JsonNode match : parent.findValues(QUERY_TYPE)) {
+            clauses.addAll(parseClauses(match));
+            clauses.addAll(listAllClauses(match));
+        }
+        return clauses;
+    }
+
+    /** Omits a clause in the filter of another. */
     private static List<Clause> listClauses(JsonNode parent) {
         List<Clause> clauses = new ArrayList<>();
         for (JsonNode match : parent.findValues(QUERY_TYPE)) {
-            int clauseCount = clauses.size();
-            match.forEachEntry((fieldName, value) -> {
-                if (value instanceof ObjectNode parameters && parameters.has("vector") && parameters.has("k")) {
-                    clauses.add(new Clause(fieldName, parameters));
-                }
-            });
-            if (clauses.size() == clauseCount) {
-                clauses.addAll(listClauses(match));
-            }
+            List<Clause> outerClauses = parseClauses(match);
+            clauses.addAll(outerClauses.isEmpty() ? listClauses(match) : outerClauses);
         }
+        return clauses;
+    }
+
+    /** {@code match} is the value of a key {@code knn}. A field or an aggregation may have that name, but then has no such parameters. */
+    private static List<Clause> parseClauses(JsonNode match) {
+        List<Clause> clauses = new ArrayList<>();
+        match.forEachEntry((fieldName, value) -> {
+            if (value instanceof ObjectNode parameters && parameters.has("vector") && parameters.has("k")) {
+                clauses.add(new Clause(fieldName, parameters));
+            }
+        });
         return clauses;
     }
 }

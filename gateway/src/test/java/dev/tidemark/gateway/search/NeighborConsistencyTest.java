@@ -26,6 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** A result that takes several searches has one set of neighbors. */
 class NeighborConsistencyTest {
     private static final String NEAREST_TWO = "{'knn': {'embedding': {'vector': [0], 'k': 2, 'boost': 2}}}";
+    private static final String NESTED_NEAREST_TWO =
+            "{'knn': {'embedding': {'vector': [0], 'k': 2, 'filter': " + NEAREST_TWO + "}}}";
 
     private long seqNo;
 
@@ -89,7 +91,7 @@ class NeighborConsistencyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {NEAREST_TWO, "{'bool': {'should': " + NEAREST_TWO + "}}"})
+    @ValueSource(strings = {NEAREST_TWO, "{'bool': {'should': " + NEAREST_TWO + "}}", NESTED_NEAREST_TWO})
     void hybridChoosesNeighborsAmongTheMatchesOfItsFilter(String query) throws IOException {
         try (SearchFixture fixture = createFixture(1, createPuts(10, List::of))) {
             JsonNode response = fixture.executeSearch(
@@ -140,6 +142,34 @@ class NeighborConsistencyTest {
                         .isEqualTo(listNearestIds(vectors, vector, 3));
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'query': %s}",
+                "{'query': {'knn': {'knn': {'vector': [0], 'k': 1, 'filter': {'bool': {'must_not': [%s]}}}}}}",
+                "{'query': {'function_score': {'functions': [{'filter': %s, 'weight': 2}]}}}",
+                "{'post_filter': {'constant_score': {'filter': %s}}}",
+                "{'aggs': {'knn': {'meta': {'vector': 1, 'k': 1}, 'filter': %s}}}"
+            })
+    void makesClausesExactAtEveryDepth(String template) {
+        JsonNode body = NeighborClauses.makeExact(SearchFixture.parseJson(template.formatted(NESTED_NEAREST_TWO)));
+
+        assertThat(body.findValue("embedding").findValues("_exact")).hasSize(2);
+    }
+
+    @Test
+    void everyCopyOfAClauseInTheFilterOfHybridIsExact() {
+        ObjectNode body = (ObjectNode) SearchFixture.parseJson("{'query': {'hybrid': {'queries': [{'match_all': {}},"
+                + " {'knn': {'photo': {'vector': [0], 'k': 1}}}], 'filter': " + NEAREST_TWO + "}}}");
+
+        JsonNode rewritten = HybridSearch.moveFilterIntoQueries(
+                        ReadRequests.parseSearch("items", Map.of(), body, null), true)
+                .body();
+
+        assertThat(rewritten.findValues("embedding")).hasSize(3).allMatch(parameters -> parameters.has("_exact"));
+        assertThat(rewritten.findValue("photo").has("_exact")).isFalse();
     }
 
     private static double countScannedRows(SearchFixture fixture) {
