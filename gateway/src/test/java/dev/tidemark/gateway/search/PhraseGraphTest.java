@@ -151,6 +151,11 @@ class PhraseGraphTest {
             synonym_graph; as is, tech; tech manager; 2
             synonym; it, tech; it manager; 1 2 3 4 5
             synonym; it, tech; tech manager; 2
+            synonym; it, information technology; manager of it; 1 2 3 4 5
+            synonym; it, information technology; it manager; 1 2 3 4 5
+            synonym; it, information technology department; it manager; 1 2 3 4 5
+            synonym; it, information technology department; manager it; 1 2 3 4 5
+            synonym; it => information technology; it; 3
             """)
     void omitsOnlyTheStopWordsOfTheText(String filterType, String rule, String text, String expectedIds)
             throws IOException {
@@ -161,6 +166,20 @@ class PhraseGraphTest {
                         .map(Object::toString)
                         .containsExactlyInAnyOrder(expectedIds.split(" "));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            it, information technology', 'boss => sales; it boss; 4
+            it, tech', 'boss => manager sales; it boss; 4
+            boss => manager senior sales; boss in; 4
+            """)
+    void requiresTheSynonymsOfAnotherWordBesideAStopWord(String rules, String text, int expectedId) throws IOException {
+        try (SmallIndex index = createManagerIndex("synonym", rules, "'stop'")) {
+            assertThat(index.searchIds("{'match': {'title': {'query': '" + text + "', 'operator': 'and'}}}"))
+                    .contains(expectedId)
+                    .doesNotContain(1, 2, 5);
         }
     }
 

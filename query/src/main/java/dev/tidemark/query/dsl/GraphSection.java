@@ -44,6 +44,19 @@ record GraphSection(Edge span, List<Token> tokens) {
         return tokens.stream().anyMatch(Token::isSynonym);
     }
 
+    int getStartOffset() {
+        return tokens.stream().mapToInt(Token::startOffset).min().orElseThrow();
+    }
+
+    int getEndOffset() {
+        return tokens.stream().mapToInt(Token::endOffset).max().orElseThrow();
+    }
+
+    /** Returns whether this section has no word of the text, but only the rest of synonyms that the filter {@code synonym} began earlier. */
+    boolean continuesSynonymsOf(GraphSection previous) {
+        return tokens.stream().allMatch(Token::isSynonym) && getStartOffset() < previous.getEndOffset();
+    }
+
     /** Returns whether a word of the text itself survives the removal in this section. */
     boolean keepsOriginalWord(OriginalTokens originals) {
         return tokens.stream()

@@ -9,11 +9,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -105,10 +105,8 @@ final class TextAnalysis extends QueryBuilder {
                         readTokens(graphs.openOriginalTokens(fieldName, text, true)),
                         readTokens(graphs.openOriginalTokens(fieldName, text, false)))
                 : new OriginalTokens(List.of(), List.of());
-        Set<Edge> stopWordEdges = sections.stream()
-                .filter(section -> !indexesSynonyms && section.isStopWordWithSynonyms(originals))
-                .map(GraphSection::span)
-                .collect(Collectors.toSet());
+        Set<Edge> stopWordEdges =
+                indexesSynonyms ? Set.of() : findStopWordEdges(graphs, fieldName, text, sections, originals);
         BitSet stopWordPositions = new BitSet();
         stopWordEdges.forEach(span -> stopWordPositions.set(span.start(), span.end()));
         hasOnlyStopWords = remaining.stream()
@@ -125,6 +123,41 @@ final class TextAnalysis extends QueryBuilder {
                 ? RestoredGraph.restoreGraph(sections, required, originals, stopWordEdges)
                 : null;
         return graph == null && required.size() < remaining.size() ? RestoredGraph.ofTokens(required) : graph;
+    }
+
+    /**
+     * Returns the spans of the sections that stand for a stop word with synonyms. The filter {@code synonym} puts the further words of a
+     * synonym on the following positions, and so adds sections if the text ends before them.
+     */
+    private static Set<Edge> findStopWordEdges(
+            TokenGraphs graphs, String fieldName, String text, List<GraphSection> sections, OriginalTokens originals)
+            throws IOException {
+        int tailIndex = sections.size();
+        while (tailIndex > 1 && sections.get(tailIndex - 1).continuesSynonymsOf(sections.get(tailIndex - 2))) {
+            tailIndex--;
+        }
+        List<GraphSection> tail = sections.subList(tailIndex, sections.size());
+        Set<Edge> edges = new HashSet<>();
+        for (GraphSection section : sections) {
+            if (!section.isStopWordWithSynonyms(originals)) {
+                continue;
+            }
+            edges.add(section.span());
+            if (!tail.isEmpty()) {
+                // Offsets do not tell which word a token of the tail belongs to, so the stop word is analyzed alone.
+                String stopWord = text.substring(section.getStartOffset(), section.getEndOffset());
+                int endPosition = section.span().start()
+                        + readTokens(graphs.openCompleteGraph(fieldName, stopWord)).stream()
+                                .mapToInt(token -> token.edge().end())
+                                .max()
+                                .orElse(0);
+                tail.stream()
+                        .map(GraphSection::span)
+                        .filter(span -> span.end() <= endPosition)
+                        .forEach(edges::add);
+            }
+        }
+        return edges;
     }
 
     private static List<Token> readTokens(TokenStream source) throws IOException {
