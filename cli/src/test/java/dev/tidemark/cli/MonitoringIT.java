@@ -39,6 +39,7 @@ class MonitoringIT {
                 LocalClusterSpec.builder().regionCount(2).enableSecurity().setting("stale_after", "8s"));
         cluster.createIndex("listings", """
                 {"settings": {"number_of_shards": 1}, "mappings": {"properties": {"title": {"type": "text"},
+                  "note": {"type": "text", "index": "false"}, "x^y": {"type": "keyword"},
                   "variants": {"type": "nested", "properties": {"size": {"type": "keyword"}}}}}}""");
         cluster.execute(HOME, "PUT", "/listings/_doc/1", "{\"title\": \"pine chair\"}");
         String document = Json.MAPPER.writeValueAsString(Map.of("title", "oak table " + MARKUP, MARKUP, 1));

@@ -329,7 +329,7 @@ async function pollCluster(pollCount) {
 /** @param {Field} parent @param {string} prefix @returns {string[]} */
 function listSearchableFields(parent, prefix) {
   return Object.entries({ ...parent.properties, ...parent.fields }).flatMap(([name, field]) => [
-    ...((field.type === 'text' || field.type === 'keyword') && field.index !== false ? [prefix + name] : []),
+    ...((field.type === 'text' || field.type === 'keyword') && String(field.index) !== 'false' ? [prefix + name] : []),
     ...(field.type === 'nested' ? [] : listSearchableFields(field, `${prefix}${name}.`)),
   ]);
 }
@@ -337,7 +337,9 @@ function listSearchableFields(parent, prefix) {
 /** @param {string} index @param {string} text @returns {Promise<string>} */
 async function createSearchBody(index, text) {
   if (text === '' || text.startsWith('{')) return text || '{}';
-  const fields = listSearchableFields((await fetchJson(`./${encodeURIComponent(index)}/_mapping`))[index].mappings, '');
+  const { mappings } = (await fetchJson(`./${encodeURIComponent(index)}/_mapping`))[index];
+  // In the fields of multi_match, a caret starts a boost.
+  const fields = listSearchableFields(mappings, '').filter((name) => !name.includes('^'));
   if (fields.length === 0) throw new Error(`Index ${index} has no text or keyword field; enter a search body in JSON.`);
   return JSON.stringify({ query: { multi_match: { query: text, fields } } });
 }
