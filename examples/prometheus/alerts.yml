@@ -7,17 +7,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.instance }} cannot be scraped."
+      # A region whose service discovery has failed since Prometheus started has no series "up". Only its peers' traffic shows it.
       - alert: TidemarkRegionNotScraped
-        expr: max by (region) (up{job="tidemark"}) == 0 or absent(up{job="tidemark"})
+        expr: >
+          max by (region) (up{job="tidemark"}) == 0
+          or absent(up{job="tidemark"})
+          or (
+            sum by (region) (label_replace(
+              sum by (peer_region) (rate(tidemark_transport_sent_bytes_total{peer_region!="unknown"}[1m])),
+              "region", "$1", "peer_region", "(.*)")) > 0
+            unless on (region) up{job="tidemark"}
+          )
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "No node of region {{ $labels.region }} can be scraped. The region, or the gateway that Prometheus uses, is down."
-      # The leader may be in a region that cannot be scraped.
+      # The leader may be in a region that cannot be scraped. ALERTS includes a pending alert.
       - alert: TidemarkNoLeader
         expr: >
           (max(tidemark_home_leader) == 0 or absent(tidemark_home_leader))
-          and on () min(max by (region) (up{job="tidemark"})) == 1
+          unless on () ALERTS{alertname="TidemarkRegionNotScraped"}
         for: 30s
         labels: {severity: critical}
         annotations:
