@@ -47,3 +47,16 @@ The audit's consumers record their replica's document after each change, and its
 | `--write-rate 100 --read-rate 4 --rebuild-interval 20s --set channel.retention_bytes=64kb` | 1 | 9 | 48,537; 5 | 0 | 21 writes, up to 4.3 s |
 
 Both therefore exited with 1. The first cut stayed within the default retention, which is why the second run has less. After the emptied disk, green took 97 and 113 s; the cause was not isolated from the lack of CPU.
+
+## The campaign with consumer kills
+
+An independent model tester wrote `feed_campaign_consumer_kills.py`, and ran it on `876471e9`. All three runs passed.
+
+| faults | saved writes | kills of the command or consumer | comparisons |
+| --- | --- | --- | --- |
+| TLS, a rolling upgrade from 0.4.0, a rebuild | 9,939 | 34 | 610 |
+| TLS, two moves of home, an added region | 6,140 | 30 | 583 |
+| Kills and pauses | 2,382 | 7 | 112 |
+
+A planted defect, which saved the cursor before `--exec` ran, failed the campaign with 1,826 differing documents.
+`--from-start` finished after 894 s and 13 rebuilds, with an exact copy of 29,730 documents. Cuts, wipes and `recover` did not run.

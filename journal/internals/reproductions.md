@@ -39,3 +39,5 @@ Scripts that judge lag need cores of their own. End a script with SIGTERM, never
 | `library_power_loss_campaign.py SEED SECONDS` | Random power losses under writes, on loop volumes |
 | `logfaults_file_error_campaign.py [SEED]` | I/O errors at each kind of file operation on the log nodes |
 | `core_*_campaign.py` | Checked runs with catalog changes, large segments or large sources |
+| `feed_campaign.py SEED SECONDS FAULTS` | Consumers of the change feed and the PostgreSQL feed under the listed faults |
+| `feed_campaign_consumer_kills.py SEED SECONDS FAULTS` | The same with TLS, rolling upgrades, moves of home and added regions; `tidemark changes` and its SQLite consumer get SIGKILL. [Results](../change-feed.md#the-campaign-with-consumer-kills) |
