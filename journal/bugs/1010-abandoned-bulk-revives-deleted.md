@@ -22,20 +22,21 @@ A gateway that was killed, paused or cut off cancelled nothing. Neither was a re
 | --- | --- |
 | Unchanged, or changed by the same request, or the write has a version or another condition | A lease that ended less than 1 s ago, for [920](920-revoked-key-waiting-write.md) |
 | Written by another request, in any case not below | A lease that has not ended |
-| Written by another request after this one reached its gateway, even if this one has written it since, and the write overwrites | Also a lease from after that write. A request waits for such a lease only once |
+| Written by another request after this one reached its gateway, other than an earlier request of that gateway, even if this one has written it since, and the write overwrites | Also a lease from after that write. A request waits for such a lease only once |
 | Deleted by another request, even if the same request has deleted it again ([1361](1361-abandoned-edit-revives-deleted.md)), and the write recreates it | Also a lease from after that delete. A request waits for such a lease only once ([1360](1360-distant-bulk-starves-beside-deletes.md)) |
 
 Otherwise the request waits for a renewal, until `write.queue_timeout`. A shared request returns that write to the gateway, which sends it alone if its client is connected. After a pause, a gateway renews nothing for 250 ms, because it has not yet read
 the closes of its connections. `models/write_resend.pml` checks the rules under `LEASES`, with one overtaking delete or write.
 
 **What remains.** An abandoned write can replace a later one for about 100 ms only if its request had already waited for an earlier write to one of its ids, from any client, and the gateway had renewed the lease after that one.
-Deletes have a wait of their own, so a counter does not use it up. A wait for every write starves the request: each renewal is a round trip old, so a document that changes once per round trip always has a later write ([1360](1360-distant-bulk-starves-beside-deletes.md)).
+The same holds if an earlier request of its gateway has written the document after that later write, and so hides it. Deletes have a wait of their own, so a counter does not use it up. A wait for every write starves the request: each renewal is a round trip old, so a document that changes once per round trip always has a later write ([1360](1360-distant-bulk-starves-beside-deletes.md)).
 Reserving the document instead makes its counter wait for a round trip to the other gateway.
 
 **Rejected.**
 
 - Counting every write after the lease's position as overtaking. That position is up to a second old, so a client that wrote one id through two gateways in turn waited for a renewal at each write. `DelayedDeliveryIT`, with ten such writes per second, had a lag of 7.3 s.
   The lease now has the request's arrival on the leader's clock, and `WriteTimeline` turns that into a position. That time misses a pause of the gateway under 0.5 s, so deletes do not use it.
+- Counting the earlier requests of the same gateway. With many requests in flight, each then waited for the one before it: four cases of `FlowControlTest` failed, one with 32,000 refused index operations. `WriteTimeline` now knows the request of each recent write.
 - Refusing a write whose lease has ended. A gateway that is only slow would lose its bulks.
 - A lease that counts from its arrival. A paused leader finds old renewals in its socket (`NO_LEASE_DEADLINE`).
 - Making the later write wait, which puts normal writes behind a job.

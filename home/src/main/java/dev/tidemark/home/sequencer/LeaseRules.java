@@ -7,7 +7,7 @@ import dev.tidemark.protocol.home.WriteLease;
 import dev.tidemark.protocol.home.WriteOperation;
 
 /** Decides whether the {@link WriteLease} of a request lets an operation change its document, or whether it must wait for a renewal. */
-record LeaseRules(long gracePeriodNanos) {
+record LeaseRules(long gracePeriodNanos, WriteTimeline timeline) {
     /** {@code onlyIncrements} is whether the operation keeps the effect of every earlier write. */
     boolean permitsWrite(Item item, boolean onlyIncrements, DocumentState current, long nowNanos) {
         WriteLease lease = item.request().findLease();
@@ -27,9 +27,8 @@ record LeaseRules(long gracePeriodNanos) {
         // Deletes are counted apart, so that a wait for a counter does not use up the wait for a delete.
         OvertakingWrites overtaking = deleted ? request.getOvertakingDeletes() : request.getOvertakingChanges();
         // Recorded for every operation, whose own record would hide this one from the later operations.
-        // A client's consecutive writes through two gateways must not wait. A delete also counts if a short pause of
-        // the gateway has hidden the request's true arrival.
-        if (!hasOwnRecord && (deleted || current.seqNo() > request.getPrecedingSeqNo())) {
+        // A delete also counts if a short pause of the gateway has hidden the request's true arrival.
+        if (!hasOwnRecord && (deleted || mayHaveBeenSentLater(current.seqNo(), request))) {
             overtaking.recordWrite(current.seqNo());
         }
         WriteOperation operation = item.getOperation();
@@ -42,5 +41,10 @@ record LeaseRules(long gracePeriodNanos) {
             return overtaking.selectAwaitedSeqNo() <= lease.seqNo() && overdueNanos < 0;
         }
         return overdueNanos < 0 || hasOwnRecord;
+    }
+
+    /** Neither consecutive writes through two gateways nor concurrent writes in the order of one gateway need to wait. */
+    private boolean mayHaveBeenSentLater(long seqNo, PendingRequest request) {
+        return seqNo > request.getPrecedingSeqNo() && !timeline.isFromEarlierRequest(seqNo, request.getId());
     }
 }

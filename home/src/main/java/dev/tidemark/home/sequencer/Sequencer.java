@@ -144,7 +144,7 @@ public final class Sequencer {
                         + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
                 .toError());
         queues = new AdmissionQueues(flowControl, queueTimeout, timeoutResult, this::completeItem);
-        leaseRules = new LeaseRules(term.loop().scaleTimeout(WriteLease.GRACE_PERIOD.toNanos()));
+        leaseRules = new LeaseRules(term.loop().scaleTimeout(WriteLease.GRACE_PERIOD.toNanos()), timeline);
         pathRecorder = new WrittenPathRecorder(proposer, term.loop());
         preparer = new WritePreparer(store, recentWrites);
         schema = new WriteSchema(proposer.getCatalog(), term.settings());
@@ -438,7 +438,7 @@ public final class Sequencer {
                 queues.chargeShare(share, cost);
                 flowControl.chargeExcessSteps(record.seqNo(), change.cost().excessStepCount());
                 recentWrites.addState(change.key(), state);
-                timeline.recordWrite(record.seqNo(), nowNanos);
+                timeline.recordWrite(record.seqNo(), item.request().getId(), nowNanos);
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.markDeltaExpansion(change.attributes());

@@ -290,6 +290,30 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
     }
 
     @Test
+    void needsNoRenewalAfterAnEarlierRequestOfItsGateway() {
+        writeDelay = Duration.ofMillis(20);
+        var _ = sendWrites(false, OPEN);
+        writeDelay = Duration.ofMillis(50);
+        var response = sendWrites(false, SOLD);
+        gatewayFailed = true;
+
+        assertThat(home.awaitResponse(response)).allMatch(WriteResult::hasRecord);
+    }
+
+    @Test
+    void replacesNoWriteOfALaterRequestOfItsGateway() {
+        writeDelay = Duration.ofMillis(50);
+        var _ = sendWrites(false, OPEN);
+        writeDelay = Duration.ofMillis(20);
+        var _ = sendWrites(false, SOLD);
+        gatewayFailed = true;
+
+        home.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(home.getLastSource()).isEqualTo("{'state':'sold'}");
+    }
+
+    @Test
     void returnsOnlyTheOvertakenWriteOfASharedRequest() {
         writeDelay = Duration.ofMillis(50);
         var response = sendWrites(true, OPEN, Writes.createIndexWrite("b", "{}"));

@@ -8,7 +8,7 @@ import java.util.UUID;
  * Identifies one transmission of a {@link WriteRequest}, so that home executes each operation at most once, and none
  * after its deadline. {@code models/write_resend.pml} checks the protocol.
  *
- * @param requestId the same in all transmissions of the request
+ * @param requestId the same in all transmissions of the request. Its halves are the sender's id and its count of requests.
  * @param unconfirmedAttempts the earlier attempts whose outcome the sender does not know; at most one for each epoch
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
