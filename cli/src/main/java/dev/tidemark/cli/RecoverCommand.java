@@ -88,7 +88,7 @@ final class RecoverCommand implements Callable<Integer> {
                 completeHold(target, ExportCoverage.createEmpty(formerHome, allowsMissingWrites), directory);
                 return ExitCode.OK;
             }
-            RecoveryPlan plan = RecoveryPlan.fetchPlan(survivor, backup.readCatalog());
+            RecoveryPlan plan = RecoveryPlan.fetchPlan(survivor, backup);
             recoverIndexes(survivor, plan, backup, directory);
             completeHold(target, survivor.createCoverage(formerHome, allowsMissingWrites), directory);
             List<String> steps = plan.listManualSteps();
@@ -202,7 +202,7 @@ final class RecoverCommand implements Callable<Integer> {
             boolean awaitsReports = !regions.unknownRegions().isEmpty() || survivor != null;
             if (isConfirmed || timedOut || !awaitsReports) {
                 messages.forEach(getOutput()::println);
-                checkAcceptedLoss(regions, survivor != null);
+                checkAcceptedLoss(regions, survivor != null && !survivor.followsHome());
                 return survivor;
             }
         }
@@ -211,10 +211,9 @@ final class RecoverCommand implements Callable<Integer> {
     private void checkAcceptedLoss(CheckWriteHoldRequest.Result regions, boolean exports) {
         if (!regions.lostSeqNosByRegion().isEmpty()) {
             String problem = "the regions " + regions.lostSeqNosByRegion().keySet()
-                    + " hold records that neither home nor the gateway's region has";
+                    + " hold or have served records that neither home nor the disks of the gateway's region have";
             if (!exports || !allowsMissingWrites) {
-                throw new IllegalStateException(problem + "; run 'recover' with the --url of a gateway there"
-                        + (exports ? ", or accept their loss with --allow-missing-writes" : ""));
+                throw new IllegalStateException(problem + "; " + describeNextSteps(regions, exports));
             }
             getOutput().println("continuing although " + problem);
         }
@@ -226,6 +225,19 @@ final class RecoverCommand implements Callable<Integer> {
             }
             getOutput().println("continuing without a report of the regions " + regions.unknownRegions());
         }
+    }
+
+    /** A region whose running gateway is the only evidence of lost writes has nothing to export. */
+    static String describeNextSteps(CheckWriteHoldRequest.Result regions, boolean exports) {
+        List<String> otherRegions = new ArrayList<>(regions.lostSeqNosByRegion().keySet());
+        otherRegions.remove(regions.gatewayRegion());
+        return (otherRegions.isEmpty()
+                        ? "start any relay that is down, and run 'recover' again"
+                        : "run 'recover' with the --url of a gateway in " + otherRegions)
+                + ". If no region can export them, accept their loss with "
+                + (exports
+                        ? "--allow-missing-writes"
+                        : "'reseed --discard-region-data' and then 'resume-writes --skip-exports'");
     }
 
     private static JsonNode awaitLeader(RestTarget target) throws IOException, InterruptedException {

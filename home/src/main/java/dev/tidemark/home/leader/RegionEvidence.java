@@ -107,7 +107,7 @@ final class RegionEvidence {
                     "home still holds writes: the regions " + lostSeqNos.keySet() + " hold records through seq_no "
                             + lostSeqNos.values() + " that neither home nor the export has. Run 'tidemark recover' of"
                             + " this release through a gateway of such a region, or accept their loss with"
-                            + " 'tidemark resume-writes --skip-exports'");
+                            + " 'tidemark reseed --discard-region-data' and then 'tidemark resume-writes --skip-exports'");
         }
     }
 

@@ -85,7 +85,9 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
             equalAllowed = live && lastWriteHadVersion;
         }
         if (equalAllowed && provided.value() == stored.value()) {
-            return new Accepted(versionIfEqual, provided);
+            // The lost delete may have had a higher version. Only an export has the true one.
+            boolean keepsLostDelete = stored.origin() == Origin.LOST_DELETE && exported == null;
+            return new Accepted(versionIfEqual, keepsLostDelete ? stored : provided);
         }
         return new Conflict("current " + (stored.value() == current.version() ? "" : "external ") + "version ["
                 + stored.value() + "] is higher " + (equalAllowed ? "than" : "or equal to") + " the one provided ["

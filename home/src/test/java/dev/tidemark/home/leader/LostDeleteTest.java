@@ -55,6 +55,17 @@ class LostDeleteTest {
     }
 
     @Test
+    void refusesRecreationAfterADeleteWithTheVersionOfTheBackup() {
+        sendWrite(withVersion(PUT, 10));
+        sendWrite(DERIVED_DELETE);
+
+        assertThat(sendWrite(withCondition(DELETE, new WriteCondition(VersionType.EXTERNAL_GTE, 10L, null, null))))
+                .isEqualTo(404);
+
+        assertThat(sendWrite(withVersion(PUT, 15))).isEqualTo(410);
+    }
+
+    @Test
     void letsAnUnversionedIdStartAgainWithoutAVersion() {
         sendWrite(PUT);
         sendWrite(DERIVED_DELETE);

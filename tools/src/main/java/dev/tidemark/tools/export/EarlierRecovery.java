@@ -34,6 +34,11 @@ record EarlierRecovery(@Nullable CompletedRecovery recovery, long sharedSeqNo) {
                 && !homeIndex.isRestoredAfter(sharedSeqNo);
     }
 
+    /** Returns whether an operator has restored {@code homeIndex} from a deletion since the recovery. A copy that a load creates does not count. */
+    boolean isRestoredByOperator(ServedIndex homeIndex) {
+        return homeIndex.id() <= Math.max(sharedSeqNo, getExportSeqNo()) && homeIndex.isRestoredAfter(getForkSeqNo());
+    }
+
     /** The directories replace those that {@code recover} has recorded. */
     MergeBase openMergeBase(
             @Nullable Path backupDirectory,

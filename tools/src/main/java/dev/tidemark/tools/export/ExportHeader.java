@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.protocol.history.CatalogTransition;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The first line of an export, whose rows are the changes of {@code index} after {@code afterSeqNo} through {@code
  * watermark}, in the history of {@code epochs}.
  *
+ * @param index with the layout of {@link #selectGeneration}
  * @param baseSeqNo the position at which the index had {@code baseIndex}, and the aliases were {@code baseIndexNamesByAlias}
  * @param baseIndex null if the index was created later
  * @param regionAliases those of every index. One that has moved is left to the export of its new index.
@@ -146,6 +148,17 @@ public record ExportHeader(
                         .withChanges(index.changes()
                                 .recordAliases(index.changes().seqNosByAlias().keySet(), 0)))
                 .toList());
+    }
+
+    /** Returns the generation whose {@code _source} filter applies in {@code region}, even if that has yet to switch to it. */
+    static Generation selectGeneration(IndexMetadata index, String region) {
+        return index.findPendingGeneration(region).orElseGet(() -> index.getActiveGeneration(region));
+    }
+
+    /** Returns the {@link #index} of an export from {@code region}. */
+    static ServedIndex describeIndex(Catalog catalog, String indexName, String region) {
+        IndexMetadata index = catalog.getIndex(indexName);
+        return ServedIndex.describeIndex(index, selectGeneration(index, region));
     }
 
     static EncodedCatalog encodeWithOneIndex(Catalog catalog, long indexId) {

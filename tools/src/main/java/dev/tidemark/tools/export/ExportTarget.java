@@ -91,10 +91,13 @@ public final class ExportTarget {
         History history = new History(header.epochs());
         History homeHistory = new History(region.epochs());
         sharedSeqNo = LostHistories.findSharedWriteSeqNo(history, header.watermark(), homeHistory);
-        if (history.findCommonSeqNo(header.watermark(), homeHistory) < header.afterSeqNo() && !hasWholeIndex()) {
+        // A load that can end a write hold also needs every change of the catalog that home lacks.
+        boolean isSelfContained = hasWholeIndex()
+                && (header.unexportedChanges() == null || homeCatalog == null || homeCatalog.writeHold() == null);
+        if (history.findCommonSeqNo(header.watermark(), homeHistory) < header.afterSeqNo() && !isSelfContained) {
             throw new IOException("the file has the changes after seq_no " + header.afterSeqNo()
                     + ", but home has that history only through " + sharedSeqNo
-                    + "; restore the backup that the export was given");
+                    + "; restore the backup that the export was given, or export again with a new backup of home");
         }
         if (!allowsMissingWrites) {
             header.checkDerivedDeletes(sharedSeqNo);
@@ -488,7 +491,9 @@ public final class ExportTarget {
         if (header.indexDeleted()) {
             throw new IOException(
                     "the rows are loaded, but the old home has deleted index [" + exported.name()
-                            + "] after them. Delete it again, unless clients need it, or the export of a new index replaces it");
+                            + (getEarlierRecovery().isRestoredByOperator(existing)
+                                    ? "], which home has restored. Keep it, unless it was restored only for this load"
+                                    : "] after them. Delete it again, unless clients need it, or the export of a new index replaces it"));
         }
         CatalogTransition transition = findTransition();
         if (!createdIndex
@@ -506,7 +511,10 @@ public final class ExportTarget {
         if (!conflicts.isEmpty()) {
             throw new IOException("the rows are loaded, but in the exported region index [" + exported.name() + "] "
                     + String.join(", and ", conflicts)
-                    + ". Home's state may be newer; if it is not, change it to [index] in the file's first line");
+                    + ". Home's state may be newer; if it is not, change it to [index] in the file's first line, and load again"
+                    + (homeCatalog != null && homeCatalog.writeHold() != null
+                            ? ". To keep it, load the other files, and run 'resume-writes --skip-exports'"
+                            : ""));
         }
         if (!unexportedDifferences.isEmpty()) {
             throw new IOException(
@@ -564,7 +572,7 @@ public final class ExportTarget {
         IndexMetadata lostIndex = header.catalog().decodeCatalog().getIndex(exported.name());
         return homeCatalog.topology().listRegions().stream().allMatch(region -> {
             Generation current = homeIndex.getActiveGeneration(region);
-            Generation lost = lostIndex.getActiveGeneration(region);
+            Generation lost = ExportHeader.selectGeneration(lostIndex, region);
             return current.layout().indexingVersion() >= lost.layout().indexingVersion()
                     && describeLayout(ServedIndex.describeIndex(homeIndex, current))
                             .equals(describeLayout(ServedIndex.describeIndex(lostIndex, lost)));

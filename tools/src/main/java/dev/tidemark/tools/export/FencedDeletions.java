@@ -46,7 +46,9 @@ record FencedDeletions(Catalog fenced, RegionHistory home, long sharedSeqNo) {
             if (findLiveCopy(index.id()).isPresent()
                     && !fenced.collectStoredIndexIds().contains(index.id())) {
                 steps.add("the log node has deleted index [" + index.name() + "] for good;"
-                        + " delete it again, unless the export of a new index replaces it");
+                        + (getEarlierRecovery().isRestoredByOperator(index)
+                                ? " home has restored it, and keeps it"
+                                : " delete it again, unless the export of a new index replaces it"));
             }
         }
         for (DeletedIndex deleted : homeCatalog.deletedIndexes()) {
@@ -68,10 +70,11 @@ record FencedDeletions(Catalog fenced, RegionHistory home, long sharedSeqNo) {
     }
 
     private boolean wasAtHome(long id) {
-        return id
-                <= Math.max(
-                        sharedSeqNo,
-                        new EarlierRecovery(decodeHomeCatalog().lastRecovery(), sharedSeqNo).getExportSeqNo());
+        return id <= Math.max(sharedSeqNo, getEarlierRecovery().getExportSeqNo());
+    }
+
+    private EarlierRecovery getEarlierRecovery() {
+        return new EarlierRecovery(decodeHomeCatalog().lastRecovery(), sharedSeqNo);
     }
 
     /** A gateway of release 0.4.0 sends none. */

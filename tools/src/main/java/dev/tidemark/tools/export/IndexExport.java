@@ -77,14 +77,13 @@ public final class IndexExport {
         region = survivor.logEnd();
         History history = new History(region.epochs());
         Catalog backupCatalog = backup.readCatalog();
-        sharedBackupSeqNo =
-                history.findCommonSeqNo(Math.min(region.watermark(), backup.getSeqNo()), backupCatalog.history());
+        sharedBackupSeqNo = survivor.findCommonSeqNo(backup);
         long afterSeqNo = sharedBackupSeqNo;
         long sharedHomeSeqNo = sharedBackupSeqNo;
         if (region.homeEpochs() != null) {
             History homeHistory = new History(region.homeEpochs());
             sharedHomeSeqNo = LostHistories.findSharedWriteSeqNo(history, region.watermark(), homeHistory);
-            if (history.findCommonSeqNo(region.watermark(), homeHistory) == region.watermark()) {
+            if (survivor.followsHome()) {
                 throw new IOException("the region follows home, so it holds no write that home lacks; export from a"
                         + " region that 'status' shows in the state mismatch");
             }
@@ -125,7 +124,7 @@ public final class IndexExport {
                 afterSeqNo,
                 region.watermark(),
                 region.epochs(),
-                index,
+                catalog == null ? index : ExportHeader.describeIndex(catalog, index.name(), region.name()),
                 baseIndexes.isPresent() ? sharedHomeSeqNo : 0,
                 baseIndex,
                 indexes.stream().flatMap(other -> other.aliases().stream()).toList(),
@@ -151,7 +150,7 @@ public final class IndexExport {
         if (catalog == null) {
             return null;
         }
-        Catalog base = RecoveryPlan.fetchBase(survivor, backup.readCatalog(), knownTombstonesSeqNo);
+        Catalog base = RecoveryPlan.fetchBase(survivor, backup, knownTombstonesSeqNo);
         UnexportedChanges changes = UnexportedChanges.fetchChanges(survivor, base, catalog, knownTombstonesSeqNo);
         List<String> names = changes.listWrittenIndexNames(base);
         if (!names.isEmpty()) {
@@ -336,7 +335,7 @@ public final class IndexExport {
             throws IOException {
         if (lastMissingSeqNo > knownTombstonesSeqNo && !allowsGap) {
             throw new IOException(description
-                    + "; start any relay that is down, use a later backup or another region, or accept that with "
+                    + "; start any relay that is down, use another region, restore a later backup, or accept that with "
                     + option);
         }
         log.accept(description);

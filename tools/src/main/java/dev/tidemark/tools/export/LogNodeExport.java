@@ -49,7 +49,8 @@ public final class LogNodeExport {
                 sharedSeqNo,
                 store.getSeqNo(),
                 catalog.history().epochs(),
-                exported,
+                ExportHeader.describeIndex(
+                        exportedCatalog, exported.name(), catalog.topology().homeRegion()),
                 0,
                 null,
                 indexes.stream().flatMap(index -> index.aliases().stream()).toList(),

@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.protocol.history.BackupContents;
 import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.PastIndexes;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -27,31 +29,31 @@ import java.util.stream.Stream;
  * @param home the catalog before the first step
  */
 public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sharedSeqNo) {
-    public static RecoveryPlan fetchPlan(SurvivingHistory history, Catalog backupCatalog) throws IOException {
+    public static RecoveryPlan fetchPlan(SurvivingHistory history, BackupContents backup) throws IOException {
         Catalog home = Objects.requireNonNull(
                         IndexExport.fetchHomeHistory(history.gateway()).catalog())
                 .decodeCatalog();
+        history.requireBackupOfHome(backup, home.history());
         long sharedSeqNo = LostHistories.findSharedWriteSeqNo(
                 new History(history.logEnd().epochs()), history.logEnd().watermark(), home.history());
         return new RecoveryPlan(
-                fetchBase(history, backupCatalog, sharedSeqNo),
+                fetchBase(history, backup, sharedSeqNo),
                 Objects.requireNonNull(history.findCatalog()),
                 home,
                 sharedSeqNo);
     }
 
     /** The backup's catalog stands in for a shared one that the relays' logs no longer have. */
-    static Catalog fetchBase(SurvivingHistory history, Catalog backupCatalog, long sharedSeqNo) throws IOException {
-        return history.fetchPastIndexes(sharedSeqNo)
-                .map(PastIndexes::catalog)
-                .map(EncodedCatalog::decodeCatalog)
-                .orElseGet(() -> backupCatalog
-                        .withIndexes(backupCatalog.indexes().stream()
-                                .filter(index -> index.id() <= sharedSeqNo)
-                                .toList())
-                        .withDeletedIndexes(backupCatalog.deletedIndexes().stream()
-                                .filter(deleted -> deleted.index().id() <= sharedSeqNo)
-                                .toList()));
+    static Catalog fetchBase(SurvivingHistory history, BackupContents backup, long sharedSeqNo) throws IOException {
+        Optional<EncodedCatalog> logged = history.fetchPastIndexes(sharedSeqNo).map(PastIndexes::catalog);
+        if (logged.isPresent()) {
+            return logged.get().decodeCatalog();
+        }
+        List<History.Epoch> homeEpochs = history.logEnd().homeEpochs();
+        if (homeEpochs != null) {
+            history.requireBackupOfHome(backup, new History(homeEpochs));
+        }
+        return UnexportedChanges.selectIndexes(backup.readCatalog(), id -> id <= sharedSeqNo);
     }
 
     /** Returns the retained indexes whose deletion home lacks, under their staging names. */

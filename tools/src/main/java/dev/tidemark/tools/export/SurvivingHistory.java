@@ -3,6 +3,8 @@ package dev.tidemark.tools.export;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.LostHistories;
+import dev.tidemark.protocol.history.BackupContents;
 import dev.tidemark.protocol.history.EncodedCatalog;
 import dev.tidemark.protocol.history.PastIndexes;
 import dev.tidemark.protocol.history.RegionHistory;
@@ -51,6 +53,33 @@ public record SurvivingHistory(
     /** Returns the catalog at the end, or null through a gateway of release 0.4.0. */
     public @Nullable Catalog findCatalog() {
         return lastIndexes.catalog() == null ? null : lastIndexes.catalog().decodeCatalog();
+    }
+
+    /** Returns whether home has every record of this history. */
+    public boolean followsHome() {
+        return logEnd.homeEpochs() != null
+                && new History(logEnd.epochs()).findCommonSeqNo(logEnd.watermark(), new History(logEnd.homeEpochs()))
+                        == logEnd.watermark();
+    }
+
+    /** Returns the position through which {@code backup} has this history. */
+    long findCommonSeqNo(BackupContents backup) throws IOException {
+        return new History(logEnd.epochs())
+                .findCommonSeqNo(
+                        Math.min(logEnd.watermark(), backup.getSeqNo()),
+                        backup.readCatalog().history());
+    }
+
+    /** Fails unless {@code backup} has the same writes of this history as {@code home}, as the restored backup and any later one of home do. */
+    void requireBackupOfHome(BackupContents backup, History home) throws IOException {
+        History history = new History(logEnd.epochs());
+        long backupSeqNo = findCommonSeqNo(backup);
+        long sharedSeqNo = LostHistories.findSharedWriteSeqNo(history, logEnd.watermark(), home);
+        if (backupSeqNo < sharedSeqNo || backupSeqNo > history.findCommonSeqNo(logEnd.watermark(), home)) {
+            throw new IOException("the backup has the region's history through seq_no " + backupSeqNo
+                    + ", but home has it through seq_no " + sharedSeqNo
+                    + "; pass the backup from which home was restored, or a new backup of home, as --backup");
+        }
     }
 
     /** Returns this history as if it ended with {@code catalog}. */

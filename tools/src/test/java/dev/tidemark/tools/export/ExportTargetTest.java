@@ -219,6 +219,19 @@ class ExportTargetTest {
     }
 
     @Test
+    void refusesToEndAHoldWithTheCatalogChangesAfterANewerBackup() throws IOException {
+        afterSeqNo = BACKUP_SEQ_NO + 1;
+        ServedIndex wholeIndex = createIndex(afterSeqNo + 1);
+        EncodedCatalog unchanged = EncodedCatalog.encodeCatalog(EMPTY_CATALOG);
+        unexportedChanges = new UnexportedChanges(unchanged, unchanged, List.of());
+        setHomeState(EMPTY_CATALOG, INDEX);
+        createTarget(wholeIndex, true);
+        setHomeState(EMPTY_CATALOG.withWriteHold(WriteHold.createForBackup(EMPTY_CATALOG, BACKUP_SEQ_NO)), INDEX);
+
+        assertThatThrownBy(() -> createTarget(wholeIndex, true)).hasMessageContaining("restore the backup");
+    }
+
+    @Test
     void refusesDeletesThatWereDerivedFromAnOlderBackup() throws IOException {
         reportLostHistory(EXPORT_SEQ_NO);
         lastMissingSeqNo = BACKUP_SEQ_NO + 1;

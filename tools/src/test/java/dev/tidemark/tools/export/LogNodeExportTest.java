@@ -15,6 +15,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -54,6 +55,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Exports the store of a fenced log node, and loads it through a stub of a gateway whose home was restored from a backup. */
@@ -146,6 +148,63 @@ class LogNodeExportTest {
                 .hasMessageContaining("the old home has deleted index [items]");
     }
 
+    @ParameterizedTest
+    @CsvSource({"900, true", "901, false"})
+    void advisesADeletionUnlessHomeHasRestoredTheIndexAfterTheHold(long restoreSeqNo, boolean expectsAdvice)
+            throws IOException {
+        homeCatalog = homeCatalog.withIndexes(List.of(INDEX.withRestore("items", restoreSeqNo)));
+        Catalog retaining =
+                CATALOG.withIndexes(List.of()).withDeletedIndexes(List.of(new DeletedIndex(INDEX, 1, 0, 1_000, 0)));
+        List<String> steps =
+                new FencedDeletions(CATALOG.withIndexes(List.of()), createHomeHistory(), BACKUP_SEQ_NO).listSteps();
+
+        assertThat(steps).singleElement().asString().contains(expectsAdvice ? "delete it again" : "home has restored");
+        assertThatThrownBy(openExport(retaining, "items")::finishIndex)
+                .hasMessageContaining(expectsAdvice ? "Delete it again" : "home has restored");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namesALostRebuildIfItsSourceFilterApplied(boolean isAnnounced) throws IOException {
+        var layout = new Layout(1, 0, false, "{}", "{\"_source\":{\"excludes\":[\"phone\"]}}");
+        var rebuild = new Rebuild(2, Rebuild.State.STARTED, false, List.of(), null, List.of(), null, 0, Map.of());
+        Catalog fenced = CATALOG.withIndexes(List.of(INDEX.withGenerations(
+                List.of(INDEX.getTargetGeneration(), new Generation(2, 6, layout, Generation.Source.HOME, Map.of())),
+                INDEX.activeGenerations(),
+                rebuild.withSourceFilterSeqNo(isAnnounced ? FENCED_SEQ_NO : 0))));
+        addRoute("/_history/catalog/_compare", _ -> Map.of("differences", List.of("index [items] differs")));
+        JsonNode definition = readHeader(fenced).required("index");
+
+        ExportTarget target = openExport(fenced, "items");
+
+        if (isAnnounced) {
+            assertThatThrownBy(target::finishIndex).hasMessageContaining("had another layout");
+        } else {
+            target.finishIndex();
+        }
+        assertThat(definition.toString().contains("phone")).isEqualTo(isAnnounced);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mergesAPossibleRelistingOnlyIfTheFormerHomeNeverAllowedRecreation(boolean wasAllowed, @TempDir Path directory)
+            throws IOException {
+        ChangePositions changes =
+                ChangePositions.NONE.recordSettings(List.of("allow_recreate"), wasAllowed ? FENCED_SEQ_NO : 1);
+        ExportTarget target = openExport(CATALOG.withIndexes(List.of(INDEX.withChanges(changes))), "items");
+        homeDocument = VIEWED;
+        ConflictMerger merger = createMerger(target, directory);
+
+        merger.addRow(new Item(2, SOLD.id(), BASE.version() + 2, ExternalVersion.NONE.formatText(), SOLD.source()));
+        merger.flushRows();
+
+        assertThat(target.areDeletesFinal()).isTrue();
+        assertThat(writtenLines.contains(MERGED_SOURCE)).isEqualTo(!wasAllowed);
+        assertThat(rejectionReasons)
+                .filteredOn(reason -> reason.contains("deleted and created again"))
+                .hasSize(wasAllowed ? 1 : 0);
+    }
+
     @Test
     void namesEachDeletionAndPurgeThatHomeLacks() throws IOException {
         var purged = new IndexMetadata(2, "purged", INDEX.generations(), INDEX.activeGenerations(), null);
@@ -224,20 +283,26 @@ class LogNodeExportTest {
         return output.toString();
     }
 
-    private ExportTarget openExport(Catalog fencedCatalog, String indexName) throws IOException {
-        JsonNode header = Json.MAPPER
+    private JsonNode readHeader(Catalog fencedCatalog) throws IOException {
+        return Json.MAPPER
                 .readTree(exportIndex(fencedCatalog).lines().findFirst().orElseThrow())
                 .required(ExportChecksum.HEADER_PROPERTY_NAME);
-        return new ExportTarget(openTarget(), header, indexName, true, _ -> {});
+    }
+
+    private ExportTarget openExport(Catalog fencedCatalog, String indexName) throws IOException {
+        return new ExportTarget(openTarget(), readHeader(fencedCatalog), indexName, true, _ -> {});
     }
 
     private ConflictMerger beginLoad(Path directory) throws IOException {
-        return Objects.requireNonNull(openExport(CATALOG, "items")
-                .createMerger(
-                        directory,
-                        directory,
-                        _ -> new SingleDocumentStore(BACKUP_SEQ_NO, CATALOG, BASE),
-                        row -> rejectionReasons.add(row.reason())));
+        return createMerger(openExport(CATALOG, "items"), directory);
+    }
+
+    private ConflictMerger createMerger(ExportTarget target, Path directory) throws IOException {
+        return Objects.requireNonNull(target.createMerger(
+                directory,
+                directory,
+                _ -> new SingleDocumentStore(BACKUP_SEQ_NO, CATALOG, BASE),
+                row -> rejectionReasons.add(row.reason())));
     }
 
     private static void mergeSoldRow(ConflictMerger merger) throws IOException {
