@@ -17,3 +17,15 @@ The copy takes the path of a restore from a deletion: same id, new generation nu
 | Merge in the tool | Comparing two indexes needs the rules by which a re-seed settles a rebuild, which are home's. |
 | Let rows address a deleted index | The write path resolves names. A staging name needs no change there. |
 | Copy the members too | The restored log group and the fence depend on home's topology. `recover` names the changes instead. |
+
+## Runs against a model
+
+`rig/scripts/repro/operator_recovery_campaign.py` compares every document, version, tombstone, alias and setting after each recovery.
+On 876471e9, an independent model tester ran the seeds 14601 to 14610, which draw all seven procedures, with `timer_scale=4`.
+
+| seeds | result |
+| --- | --- |
+| Four | Passed at once. |
+| Three | Passed after a first attempt on overloaded cores was aborted. |
+| Two | Passed after errors of the campaign itself were fixed. |
+| 14610 | First lost the last writes, because it killed every relay that held them before their next sync, which is a documented loss. It passed with a refresh before the kill. |

@@ -13,6 +13,6 @@
 **Cost.** With `allow_recreate`, a document that one side has written twice, or whose external version has jumped, is named instead of merged. No record has the position of its creation, which would be exact.
 
 **A regression of the first fix.** If the exported history had set and reset `allow_recreate`, its deletes also stopped winning over home's later updates, which undid a part of 299. `BackupIT` failed on that in CI, and is unchanged.
-That condition now applies only to the merge (`isRecreationExcluded`), where `ExportTargetTest` still demands it.
+That condition now applies only to the merge (`isRecreationExcluded`), where `LogNodeExportTest.mergesAPossibleRelistingOnlyIfTheFormerHomeNeverAllowedRecreation` demands it of the merged row.
 
 **Later,** the [replay of home's log](../merging-two-homes.md) made home's side exact (`DocumentHistoryTest.doesNotMergeIntoARecreatedDocument`). The rule of one version still applies to the row.

@@ -76,7 +76,7 @@ Both commands need the role `admin`. After [a lost majority](../../docs/recovery
 one of the recovered home is best, because `export` then knows every id that home has. If the file lacks the definitions at the last shared position, as after an export while such a home was down, `load` changes no alias or setting, names the differences, and exits with 1.
 
 `export` finds the last position that the region's history shares with the backup and, if it answers, with home. The file has each
-document and each delete after it, with its version and its exact source, also those that the relays of any region hold beyond the watermark. `export` names the relays that it cannot reach, and ignores what a relay has received from the recovered home. It fails if it cannot tell which of two histories is the lost one. Its first line holds the region's history and the index's definition.
+document and each delete after it, with its version and its exact source, also those that the relays of any region hold beyond the watermark. `export` names the relays that it cannot reach, and ignores what a relay has received from the recovered home. It fails if it cannot tell which of two histories is the lost one. Its first line holds the region's history and the index's definition, which is that of a running rebuild if the region already applies its `_source` filter.
 NDJSON and bulks cannot hold a line break between a source's JSON tokens, so that becomes a space.
 
 | after the backup | what `load` does |
