@@ -17,9 +17,15 @@ final class DeferredDeletes {
 
     private final SequencedMap<String, Document> deletesById = new LinkedHashMap<>();
     private final Queue<Document> readyDocuments = new ArrayDeque<>();
+    private long outdatedCount;
 
     void addDocument(Document document) {
-        Document earlierDelete = deletesById.remove(document.id());
+        Document earlierDelete = deletesById.get(document.id());
+        if (earlierDelete != null && hasLowerVersion(document, earlierDelete)) {
+            outdatedCount++;
+            return;
+        }
+        deletesById.remove(document.id());
         if (earlierDelete != null && !Objects.equals(earlierDelete.version(), document.version())) {
             readyDocuments.add(earlierDelete);
         }
@@ -31,6 +37,15 @@ final class DeferredDeletes {
         if (deletesById.size() > MAX_DELETE_COUNT) {
             readyDocuments.add(deletesById.pollFirstEntry().getValue());
         }
+    }
+
+    private static boolean hasLowerVersion(Document document, Document other) {
+        return document.version() != null && other.version() != null && document.version() < other.version();
+    }
+
+    /** Returns the number of rows that were omitted, because a deferred null row had a higher version. */
+    long getOutdatedCount() {
+        return outdatedCount;
     }
 
     void releaseDeletes() {

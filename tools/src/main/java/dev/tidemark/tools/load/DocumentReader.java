@@ -85,6 +85,11 @@ public final class DocumentReader {
         return new MappingProposal(file, log).proposeMappings();
     }
 
+    /** Returns the number of rows that {@link #readDocument} has omitted as outdated. */
+    long getOutdatedCount() {
+        return deletes.getOutdatedCount();
+    }
+
     public boolean hasVersionField() {
         return versionField != null;
     }

@@ -198,6 +198,7 @@ public final class DocumentUpload {
                 document = reader.readDocument(this::rejectRow)) {
             lanes.get(Math.floorMod(document.id().hashCode(), LANE_COUNT)).addItem(Item.fromDocument(document));
         }
+        outdatedCount.add(reader.getOutdatedCount());
         for (Lane lane : lanes) {
             lane.flushItems();
         }

@@ -231,6 +231,20 @@ class SourceConverterTest {
         assertThat(convertRows(List.of("'type':'keyword'"), null, content)).containsExactly(expected.split(" "));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"value\":\"outdated\"}", "null"})
+    void keepsANullRowDeferredAcrossOutdatedRows(String outdatedSource) throws IOException {
+        String content = """
+                {"_id":"1","_version":5,"_source":null}
+                {"_id":"1","_version":3,"_source":%s}
+                """.formatted(outdatedSource);
+        String relisting = "{\"_id\":\"1\",\"_version\":5,\"_source\":{\"value\":\"b\"}}\n";
+
+        assertThat(convertRows(List.of("'type':'keyword'"), null, content + relisting))
+                .containsExactly("{'value':'b'}");
+        assertThat(convertRows(List.of("'type':'keyword'"), null, content)).containsExactly("null");
+    }
+
     private String convertRow(String mapping, String option, String content) throws IOException {
         return convertRows(List.of(mapping), option, content).getFirst();
     }
