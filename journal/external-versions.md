@@ -78,13 +78,13 @@ put its version on each kind of operation, and then has no such write.
 
 ### Documents of 0.3.0
 
-Their stored version is *inexact*: 11 may be the database's 11, or its 10 and one update. These cells replace the table's for a document whose last put is provably from before cluster version 0.4.
+Their stored version is *inexact*: 11 may be the database's 11, or its 10 and one update. These cells replace the table's for a document whose last put may be from before cluster version 0.4.
 
 | write | unchanged since 0.3.0 | only unversioned attribute updates since | any other write since |
 | --- | --- | --- | --- |
-| equal `external` update, or index of the stored source | 409 | 409 | as above |
-| equal `external` index of another source | **yes**: it is no retry | 409: it may be a retry, which must not undo those updates | as above |
+| equal `external` update or index | 409 | 409 | as above |
 | equal `external` delete | yes | **yes** | as above |
 
 The position of the last put identifies the second column, so no format changes. A versioned write to such a document is always a put, which makes its version exact.
+Letting an equal index operation of another source pass was built and undone ([1554](bugs/1554-assignment-and-equal-version-overwrite.md)).
 Storing version 10 at the first unversioned write was rejected: a retried index operation at 11 would undo that write, and an `external_gte` delete at 10 would remove version 11.

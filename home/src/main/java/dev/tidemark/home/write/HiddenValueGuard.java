@@ -85,11 +85,12 @@ final class HiddenValueGuard {
     }
 
     /** Throws status 403 if the status of {@code edit} could depend on a value that no search can read. The check does not depend on the document. */
-    static void checkRestrictedEdit(SourceEdit edit, IndexRules index) {
+    static void checkRestrictedEdit(SourceEdit edit, IndexRules index, long maxPathCharacterCount) {
         if (edit instanceof UpdateScript script) {
             script.statements().forEach(statement -> checkStatement(statement, index));
         }
-        edit.listPatches().forEach(index.getRestrictedLimits()::checkSuppliedValues);
+        edit.listPatches()
+                .forEach(patch -> index.getRestrictedLimits().checkSuppliedValues(patch, maxPathCharacterCount));
         for (String path : index.findPartialPoints(edit).listPaths()) {
             if (index.hidesPath(path)) {
                 throw new ApiException(

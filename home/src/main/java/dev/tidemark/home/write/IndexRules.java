@@ -160,6 +160,28 @@ final class IndexRules {
         }
     }
 
+    /**
+     * Runs the checks of {@code edit} that need no document. Throws status 400 or 403, or a {@link SourceChecks.DeferredException}.
+     *
+     * @param replayable whether a replay of the update would execute, and so must not fail on a later document
+     */
+    void checkEdit(SourceEdit edit, byte[] updateBody, boolean restricted, boolean replayable, SourceChecks checks) {
+        if (!restricted && !replayable) {
+            return;
+        }
+        checks.runUpdateCheck(
+                new SourceChecks.UpdateKey(rules, ByteBuffer.wrap(updateBody), restricted, replayable),
+                edit.countRepeatedBytes(0) > MAX_QUICK_REPEATED_BYTES,
+                maxPathCharacterCount -> {
+                    if (restricted) {
+                        HiddenValueGuard.checkRestrictedEdit(edit, this, maxPathCharacterCount);
+                    }
+                    if (replayable) {
+                        findPartialPoints(edit).checkReplayable();
+                    }
+                });
+    }
+
     PartialPoints findPartialPoints(SourceEdit edit) {
         return new PartialPoints(edit.buildSuppliedValues(), rootPath);
     }

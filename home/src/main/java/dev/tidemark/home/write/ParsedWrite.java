@@ -52,11 +52,9 @@ public final class ParsedWrite {
         index = schema.getIndexRules(operation.indexName());
         restricted = operation.concealsHiddenValues() && index.hidesFields();
         update = body != null && restricted ? body.removeWhitespace() : body;
-        if (update != null && restricted) {
-            HiddenValueGuard.checkRestrictedEdit(update.edit(), index);
-        }
-        if (update != null && update.attributeEdit() == null && !condition.ordersWrite()) {
-            index.findPartialPoints(update.edit()).checkReplayable();
+        if (update != null) {
+            boolean replayable = update.attributeEdit() == null && !condition.ordersWrite();
+            index.checkEdit(update.edit(), operation.body(), restricted, replayable, checks);
         }
         key = new DocumentKey(index.getIndexId(), operation.id());
         this.checks = checks;
@@ -308,8 +306,7 @@ public final class ParsedWrite {
 
     /** Returns the versions after this write, or throws its conflict. */
     private Accepted computeVersions(DocumentState current) {
-        return switch (schema.getVersionRules()
-                .decideVersions(current, isDelete(), () -> putsNewSource(current), condition)) {
+        return switch (schema.getVersionRules().decideVersions(current, isDelete(), condition)) {
             case Accepted accepted -> accepted;
             case VersionRules.Conflict(String reason) -> throw createConflict(reason);
         };
@@ -352,11 +349,6 @@ public final class ParsedWrite {
                 && (isDelete()
                         ? current.kind() == Kind.DELETED
                         : !restricted && Arrays.equals(current.source(), operation.body()));
-    }
-
-    private boolean putsNewSource(DocumentState current) {
-        return operation.type() == WriteOperation.Type.INDEX
-                && (restricted || !Arrays.equals(current.source(), operation.body()));
     }
 
     private void checkSeqNo(DocumentState current) {

@@ -35,10 +35,13 @@ final class RestrictedUpdateLimits {
         maxBytesPerPath = maxDocumentBytes / 4 / Math.max(1, namedPaths.size());
     }
 
-    /** Throws status 403 unless each concealed value of {@code patch} has a named path, and fits the share of that path. */
-    void checkSuppliedValues(byte[] patch) {
+    /**
+     * Throws status 403 unless each concealed value of {@code patch} has a named path, and fits the share of that path. Throws a
+     * {@link SourceChecks.DeferredException} if its distinct paths have over {@code maxPathCharacterCount} characters.
+     */
+    void checkSuppliedValues(byte[] patch, long maxPathCharacterCount) {
         Map<String, Integer> byteCountsByPath = new HashMap<>();
-        countVisibleBytes(patch, (path, byteCount) -> {
+        var counter = new VisibleByteCounter(maxPathCharacterCount, (path, byteCount) -> {
             if (!namedPaths.contains(path)) {
                 throw createRefusal(path, "that field is mapped, or is in [_source.excludes] without a wildcard");
             }
@@ -46,6 +49,7 @@ final class RestrictedUpdateLimits {
                 throw createRefusal(path, "that field has at most " + maxBytesPerPath + " bytes");
             }
         });
+        counter.countBytes(patch);
     }
 
     /** Returns false if {@link #checkVisibleLength} passes for every source of at most {@code byteCount} bytes. */
@@ -56,38 +60,70 @@ final class RestrictedUpdateLimits {
     /** Throws status 400 if the visible members of {@code source} and {@code addedByteCount} exceed their limit. */
     void checkVisibleLength(byte[] source, long addedByteCount) {
         if (mayExceedVisibleLimit(source.length + addedByteCount)
-                && countVisibleBytes(source, (_, _) -> {}) + addedByteCount > maxVisibleBytes) {
+                && new VisibleByteCounter(Long.MAX_VALUE, (_, _) -> {}).countBytes(source) + addedByteCount
+                        > maxVisibleBytes) {
             throw ApiException.illegalArgument("an update in an index that hides fields needs an API key with the role"
                     + " [admin] if the visible fields exceed " + maxVisibleBytes
                     + " bytes, half of the setting [limits.max_document_bytes]; or send the whole document");
         }
     }
 
-    /** Never exceeds the length of {@code source}. Passes the path and length of each concealed member to {@code concealedSink}. */
-    private int countVisibleBytes(byte[] source, ObjIntConsumer<String> concealedSink) {
-        return JsonMembers.splitObject(source, 0).stream()
-                .mapToInt(member -> countVisibleBytes(member.name(), member, concealedSink))
-                .sum();
-    }
+    /** Counts the visible bytes of one source, and passes the path and length of each concealed member to {@code concealedSink}. */
+    private final class VisibleByteCounter {
+        private final Map<String, Boolean> concealmentByPath = new HashMap<>();
+        private final ObjIntConsumer<String> concealedSink;
+        private long remainingPathCharacterCount;
+        private String lastConcealedPath = "";
 
-    private int countVisibleBytes(String path, Member value, ObjIntConsumer<String> concealedSink) {
-        if (path.length() > HiddenValueGuard.MAX_PATH_LENGTH) {
-            concealedSink.accept(path, value.end() - value.start());
+        VisibleByteCounter(long maxPathCharacterCount, ObjIntConsumer<String> concealedSink) {
+            remainingPathCharacterCount = maxPathCharacterCount;
+            this.concealedSink = concealedSink;
+        }
+
+        /** Never exceeds the length of {@code source}. */
+        int countBytes(byte[] source) {
+            return JsonMembers.splitObject(source, 0).stream()
+                    .mapToInt(member -> countBytes(member.name(), member))
+                    .sum();
+        }
+
+        private int countBytes(String path, Member value) {
+            if (path.length() > HiddenValueGuard.MAX_PATH_LENGTH) {
+                return addConcealedBytes(path, value.end() - value.start());
+            }
+            List<Member> children = value.listChildren();
+            int childBytes = 0;
+            for (Member child : children) {
+                childBytes += countBytes(value.isObject() ? path + "." + child.name() : path, child);
+            }
+            // Each value counts the comma or bracket after it. A container without visible children counts as an empty
+            // one.
+            int containerBytes = childBytes == 0 ? 2 : 1;
+            int valueBytes = value.isObject() || value.isArray() ? containerBytes : value.end() - value.valueStart();
+            int keyBytes = countKeyBytes(value);
+            int ownBytes = keyBytes + valueBytes + 1;
+            if (childBytes == 0 && concealmentByPath.computeIfAbsent(path, this::matchPath)) {
+                return addConcealedBytes(path, ownBytes);
+            }
+            // The source filter drops an element that it has emptied, so the number of such elements is hidden too.
+            boolean isEmptiedElement = childBytes == 0 && keyBytes == 0 && !children.isEmpty();
+            return isEmptiedElement ? addConcealedBytes(lastConcealedPath, ownBytes) : ownBytes + childBytes;
+        }
+
+        /** Returns the number of visible bytes, which is 0. */
+        private int addConcealedBytes(String path, int byteCount) {
+            lastConcealedPath = path;
+            concealedSink.accept(path, byteCount);
             return 0;
         }
-        int childBytes = 0;
-        for (Member child : value.listChildren()) {
-            childBytes += countVisibleBytes(value.isObject() ? path + "." + child.name() : path, child, concealedSink);
+
+        private boolean matchPath(String path) {
+            remainingPathCharacterCount -= path.length();
+            if (remainingPathCharacterCount < 0) {
+                throw new SourceChecks.DeferredException();
+            }
+            return isConcealed(path);
         }
-        // Each value counts the comma or bracket after it. A container without visible children counts as an empty one.
-        int containerBytes = childBytes == 0 ? 2 : 1;
-        int valueBytes = value.isObject() || value.isArray() ? containerBytes : value.end() - value.valueStart();
-        int ownBytes = countKeyBytes(value) + valueBytes + 1;
-        if (childBytes == 0 && isConcealed(path)) {
-            concealedSink.accept(path, ownBytes);
-            return 0;
-        }
-        return ownBytes + childBytes;
     }
 
     /** Includes the colon. An element of an array has no key. */

@@ -8,8 +8,10 @@ import dev.tidemark.home.write.JsonMembers.Member;
 import dev.tidemark.home.write.UpdateScript.Operator;
 import dev.tidemark.home.write.UpdateScript.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,6 +21,10 @@ final class ScriptParser {
     private static final int MAX_STATEMENT_COUNT = 32;
 
     private static final int MAX_SOURCE_LENGTH = 65_535;
+
+    /** Each further use of a parameter copies its value, so a small request could take 32 times its size. */
+    private static final int MAX_REPEATED_PARAMETER_BYTES = 1 << 20;
+
     private static final int MAX_QUOTED_LENGTH = 40;
     private static final byte[] ONE = {'1'};
 
@@ -28,6 +34,8 @@ final class ScriptParser {
 
     private final String text;
     private final Map<String, Member> parameters;
+    private final Set<String> usedParameterNames = new HashSet<>();
+    private int repeatedParameterBytes;
     private int offset;
 
     private ScriptParser(String text, Map<String, Member> parameters) {
@@ -146,6 +154,11 @@ final class ScriptParser {
             Member parameter = parameters.get(name);
             if (parameter == null) {
                 throw createFailure("[params] has no [" + name + "]");
+            }
+            repeatedParameterBytes += usedParameterNames.add(name) ? 0 : parameter.end() - parameter.valueStart();
+            if (repeatedParameterBytes > MAX_REPEATED_PARAMETER_BYTES) {
+                throw createFailure(
+                        "the repeated uses of [params] have more than " + MAX_REPEATED_PARAMETER_BYTES + " bytes");
             }
             return parameter.copyValue();
         }

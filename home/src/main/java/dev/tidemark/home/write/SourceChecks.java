@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ public final class SourceChecks {
     private static final long MAX_QUICK_STEP_COUNT = 8_000_000;
     private static final long QUICK_STEPS_PER_BYTE = 256;
     private static final int MAX_QUICK_MEMBER_COUNT = 16_384;
+    private static final long QUICK_PATH_CHARACTERS_PER_BYTE = 4;
+    private static final long MAX_QUICK_PATH_CHARACTER_COUNT = 65_536;
 
     /** A check needs more steps than a thread of the sequencer may spend. */
     public static final class DeferredException extends RuntimeException {
@@ -40,6 +43,11 @@ public final class SourceChecks {
     /** All that the result of an edit depends on. */
     record EditKey(List<IndexRules.SchemaRule> rules, ByteBuffer updateBody, boolean restricted, ByteBuffer source) {}
 
+    /** All that the result of a check of an update without its document depends on. */
+    record UpdateKey(
+            List<IndexRules.SchemaRule> rules, ByteBuffer updateBody, boolean restricted, boolean replayable) {}
+
+    private final Map<UpdateKey, Supplier<Boolean>> updateResults = new HashMap<>();
     private final Map<Key, Supplier<IndexingCost>> results = new HashMap<>();
     private final Map<EditKey, Supplier<SourceMerger.Merged>> editResults = new HashMap<>();
     private final boolean recording;
@@ -55,6 +63,7 @@ public final class SourceChecks {
         SourceChecks recorded = new SourceChecks(false);
         recorded.results.putAll(recorder.results);
         recorded.editResults.putAll(recorder.editResults);
+        recorded.updateResults.putAll(recorder.updateResults);
         return recorded;
     }
 
@@ -83,6 +92,25 @@ public final class SourceChecks {
             throw new DeferredException();
         }
         return edit.apply(MAX_QUICK_MEMBER_COUNT);
+    }
+
+    /**
+     * As {@link #runEdit}. {@code check} takes the number of characters of paths that it may match against patterns, beyond which it throws
+     * a {@link DeferredException}.
+     */
+    void runUpdateCheck(UpdateKey key, boolean expensive, LongConsumer check) {
+        Boolean passed = findResult(updateResults, key, () -> {
+            check.accept(Long.MAX_VALUE);
+            return true;
+        });
+        if (passed != null) {
+            return;
+        }
+        if (expensive) {
+            throw new DeferredException();
+        }
+        check.accept(Math.min(
+                QUICK_PATH_CHARACTERS_PER_BYTE * key.updateBody().remaining(), MAX_QUICK_PATH_CHARACTER_COUNT));
     }
 
     /** Returns or throws the recorded result of {@code task}, or returns null if there is none. */

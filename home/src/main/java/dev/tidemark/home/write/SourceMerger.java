@@ -104,8 +104,19 @@ final class SourceMerger {
                 }
             }
         }
+        if (isCompactFormOf(replacement, member)) {
+            member.writeValue(output);
+            return;
+        }
         changed = changed || !haveEqualValues(member, replacement);
         replacement.writeValue(output);
+    }
+
+    /** A restricted update has lost its white space. Storing that form would keep it from being an attribute update. */
+    private static boolean isCompactFormOf(Member replacement, Member stored) {
+        return (stored.isArray() || stored.isObject())
+                && replacement.end() - replacement.valueStart() < stored.end() - stored.valueStart()
+                && Arrays.equals(replacement.copyValue(), JsonMembers.removeWhitespace(stored.copyValue()));
     }
 
     private void detectDottedKey(Member member) {

@@ -133,12 +133,13 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
      */
     private static @Nullable Member findMember(byte[] source, Statement statement) {
         Member member = JsonMembers.wrapRoot(source);
-        // A missing parent may be stored under another spelling.
-        boolean hasDottedKey = statement.keys().stream().anyMatch(key -> key.contains("."));
+        // Whether a parent may be stored under other keys. No other sibling counts, since it may be hidden.
+        boolean mayHaveOtherSpelling = statement.keys().stream().anyMatch(key -> key.contains("."));
         for (int depth = 0; depth < statement.keys().size(); depth++) {
             if (member == null || !member.isObject()) {
                 if (statement.operator() == Operator.ASSIGN
-                        && (member == null ? !hasDottedKey : UnmappedPrefixes.isCleared(member))) {
+                        && !mayHaveOtherSpelling
+                        && (member == null || UnmappedPrefixes.isCleared(member))) {
                     return null;
                 }
                 String parentName = String.join(".", statement.keys().subList(0, depth));
@@ -147,9 +148,11 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
             }
             String key = statement.keys().get(depth);
             List<Member> siblings = member.listChildren();
+            String path = String.join(
+                    ".", statement.keys().subList(depth, statement.keys().size()));
             member = null;
             for (Member sibling : siblings) {
-                hasDottedKey |= sibling.name().contains(".");
+                mayHaveOtherSpelling |= sibling.name().contains(".") && path.startsWith(sibling.name() + ".");
                 member = sibling.name().equals(key) ? sibling : member;
             }
         }

@@ -11,7 +11,6 @@ import dev.tidemark.home.store.DocumentState.Kind;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteCondition.VersionType;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 
 /**
  * Orders a write against the stored state of its id, by the table in journal/external-versions.md. External versions compete
@@ -31,9 +30,7 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
 
     record Conflict(String reason) implements Decision {}
 
-    /** {@code putsNewSource} is whether the write is an index operation that does not repeat the stored source. */
-    Decision decideVersions(
-            DocumentState current, boolean isDelete, BooleanSupplier putsNewSource, WriteCondition condition) {
+    Decision decideVersions(DocumentState current, boolean isDelete, WriteCondition condition) {
         Long version = condition.version();
         ExternalVersion stored = current.externalVersion();
         long nextVersion = current.version() == Long.MAX_VALUE ? Long.MAX_VALUE : current.version() + 1;
@@ -73,16 +70,9 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
             versionIfEqual = version;
         } else if (isDelete) {
             equalAllowed = admitsEqualDelete(current, condition);
-        } else if (condition.versionType() == VersionType.EXTERNAL) {
-            // Nothing has changed the document since, so another source is the database's next one.
-            equalAllowed = hasInexactVersion(current)
-                    && current.seqNo() < separateVersionsSeqNo
-                    && lastWriteHadVersion
-                    && putsNewSource.getAsBoolean();
-            versionIfEqual = nextVersion;
         } else {
             // A repeated put must undo neither a delete nor a later update.
-            equalAllowed = live && lastWriteHadVersion;
+            equalAllowed = condition.versionType() == VersionType.EXTERNAL_GTE && live && lastWriteHadVersion;
         }
         if (equalAllowed && provided.value() == stored.value()) {
             // The lost delete may have had a higher version. Only an export has the true one.

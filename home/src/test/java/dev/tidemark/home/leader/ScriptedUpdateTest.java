@@ -4,6 +4,7 @@ import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,13 +16,16 @@ import dev.tidemark.protocol.access.Access;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteCondition.VersionType;
 import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteResult.Outcome;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +66,7 @@ class ScriptedUpdateTest {
             {}                        | ctx._source.views = 1; ctx._source.views++    | {'views':2}
             {'shop':{'a':1,'b':1}}    | ctx._source.shop.b++                          | {'shop':{'a':1,'b':2}}
             {}                        | ctx._source.a.b.c = 2                         | {'a':{'b':{'c':2}}}
+            {'secret.email':1}        | ctx._source.a.b = 2                           | {'secret.email':1,'a':{'b':2}}
             {'a':[]}                  | ctx._source.a.b = params.shop                 | {'a':{'b':{'b':2}}}
             {'shop.b':1}              | ctx._source['shop.b']++                       | {'shop.b':2}
             {'shop':{'a':1},'c':1}    | ctx._source.shop = params.shop                | {'shop':{'b':2},'c':1}
@@ -98,6 +103,7 @@ class ScriptedUpdateTest {
             {'a':[{'b':1}]}                | ctx._source.a.b = 2                  | [a.b]: [a] is not an object
             {'a':1}                        | ctx._source.a.b = 2                  | [a.b]: [a] is not an object
             {'a.b':[{'c':1,'d':1}]}        | ctx._source.a.b.c = 2                | [a.b.c]: [a] is missing
+            {'a':null,'a.b':[{'c':1,'d':1}]} | ctx._source.a.b.c = 2              | [a.b.c]: [a] is not an object
             {}                             | ctx._source.a.b++                    | [a.b]: [a] is missing
             {'views':1}                    | ctx._source.views += params.text     | [params.text] of field [views] is not a number
             {'views':1}                    | ctx._source.views += params.other    | [params] has no [other]
@@ -282,6 +288,59 @@ class ScriptedUpdateTest {
         home.write(createIndexWrite("a", source));
         return writeAs(Access.WRITE, createUpdate("a", bodyFormat.formatted("x".repeat(paddingLength))))
                 .getHttpStatus();
+    }
+
+    @Test
+    void hasOneStatusWhateverTheNumberOfHiddenElements() {
+        String bodyFormat = "{'doc':{'padding':'%s'}}";
+        int acceptedLength = 0;
+        for (int step = MAX_DOCUMENT_BYTES / 2; step > 0; step /= 2) {
+            acceptedLength += padDocument("{'bids':[]}", bodyFormat, acceptedLength + step) == 200 ? step : 0;
+        }
+
+        String source = "{'bids':[{'limit':7},{'limit':7}]}";
+        assertThat(padDocument(source, bodyFormat, acceptedLength)).isEqualTo(200);
+        assertThat(padDocument(source, bodyFormat, acceptedLength + 1)).isEqualTo(400);
+    }
+
+    @Test
+    void keepsTheStoredWhitespaceOfAnUnchangedValue() {
+        home.write(createIndexWrite("a", "{'price': 0, 'tags': ['a', 'b']}"));
+
+        writeAs(Access.WRITE, createUpdate("a", "{'doc': {'price': 1, 'tags': ['a', 'b']}}"));
+
+        assertThat(getLastDocumentRecord()).isInstanceOf(DocumentRecord.Update.class);
+    }
+
+    @Test
+    void refusesTheRepeatedUseOfALargeParameter() {
+        String body = "{'script':{'source':'ctx._source.a = params.p; ctx._source.b = params.p','params':{'p':'"
+                + "x".repeat(1 << 20) + "'}}}";
+
+        WriteResult result = home.write(createUpdate("a", body)).getFirst();
+
+        assertThat(result.error().reason()).contains("the repeated uses of [params]");
+    }
+
+    @Test
+    void defersTheMatchingOfManyLongPaths() {
+        home.write(createIndexWrite("a", "{}"));
+        String members =
+                IntStream.range(0, 200).mapToObj(index -> "'k" + index + "':0").collect(joining(","));
+        String bodyFormat = "{'doc':{'" + "k".repeat(400) + "':{" + members + "}%s}}";
+
+        home.deferredCheckDelay = Duration.ofSeconds(2);
+        WriteOperation refused = createUpdate("a", bodyFormat.formatted(",'secret':{'b':1}"));
+
+        var response = home.send(new WriteRequest(List.of(refused.restrictToRole(Access.WRITE))));
+        home.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(response).isNotDone();
+        assertThat(home.awaitResponse(response).results().getFirst().getHttpStatus())
+                .isEqualTo(403);
+        assertThat(writeAs(Access.WRITE, createUpdate("a", bodyFormat.formatted("")))
+                        .getHttpStatus())
+                .isEqualTo(200);
     }
 
     @Test

@@ -217,7 +217,7 @@ class WriteRulesTest {
     }
 
     @Test
-    void acceptsTheNextExternalVersionAfterOneUpdateOfAnEarlierRelease() {
+    void acceptsOnlyADeleteAtTheNextExternalVersionAfterOneUpdateOfAnEarlierRelease() {
         SimulatedHome home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
         home.createIndex(INDEX_NAME, "{}");
         WriteCondition tenth = new WriteCondition(VersionType.EXTERNAL, 10L, null, null);
@@ -231,19 +231,17 @@ class WriteRulesTest {
         WriteOperation update = withCondition(createUpdate("updated", "{'script':'ctx._source.views++'}"), eleventh);
         WriteOperation retry = withCondition(createIndexWrite("indexed", "{'views':1}"), eleventh);
 
-        assertThat(home.write(retry, put, put, update))
-                .map(result -> result.getHttpStatus() + " " + result.version())
-                .containsExactly("409 0", "200 12", "409 0", "409 0");
+        assertThat(home.write(retry, put, update))
+                .map(WriteResult::getHttpStatus)
+                .containsExactly(409, 409, 409);
         assertThat(home.write(
-                        createUpdate("indexed", "{'doc':{'views':3}}"),
-                        withCondition(createDelete("indexed"), eleventh),
                         createUpdate("viewed", "{'doc':{'views':2}}"),
                         createUpdate("viewed", "{'doc':{'views':3}}"),
                         withCondition(createIndexWrite("viewed", "{}"), eleventh),
                         withCondition(createDelete("viewed"), tenth),
                         withCondition(createDelete("viewed"), eleventh)))
                 .map(WriteResult::getHttpStatus)
-                .containsExactly(200, 409, 200, 200, 409, 409, 200);
+                .containsExactly(200, 200, 409, 409, 200);
     }
 
     @ParameterizedTest
