@@ -11,6 +11,6 @@ stay, and the replica is opened again if the point's catalog brings a later defi
 
 **Rejected.** Storing the layout in each commit, which needs a new format and up to 4 MiB a commit. Deleting the later commits, which the point can still reach through another replica.
 
-**Cost.** That replica does not hold the ticks between the gap and the end of its generation, so the point may have to skip them. The reopening is logged as a failure.
+**Cost.** That replica does not hold the ticks between the gap and the end of its generation, so the point may have to skip them.
 
 **Tests.** `RecoveryTest.servesTheOldPointAfterARestartWithoutTheDefinitionOfALaterCommit` and `opensALaterCommitOnceThePointHasItsDefinition`; the script `readpoint_definition_change_blocks_restart_in_catch_up`.

@@ -46,6 +46,9 @@ final class Replica {
         void publishStatus(ReplicaStatus status);
 
         void failReplica(Replica replica, Throwable cause);
+
+        /** Closes an intact replica, and opens its files again at once. */
+        void reopenReplica(Replica replica);
     }
 
     private final Host host;
@@ -254,8 +257,7 @@ final class Replica {
                 shard,
                 commit.getSeqNo());
         recovery.disableRestore();
-        layouts.awaitNextLayout(() -> loop.execute(() -> scope.reportFailure(
-                new IllegalStateException("it has skipped a commit that the new read point may need"))));
+        layouts.awaitNextLayout(() -> loop.execute(() -> host.reopenReplica(this)));
     }
 
     private void addBackfillResult(HeldTick held) {

@@ -426,6 +426,20 @@ public final class ReplicaManager {
         }
 
         @Override
+        public void reopenReplica(Replica replica) {
+            ShardId shard = replica.getShard();
+            ReplicaSlot slot = slots.get(shard);
+            if (slot != null && replica.equals(openReplicas.get(shard))) {
+                LOG.info(
+                        "Shard {} is opened again, because the read point may need a commit that it has skipped",
+                        shard);
+                closeReplica(shard, slot);
+                link.updateReplica(
+                        new ReplicaStatus(shard, ReplicaStatus.Phase.OPENING, List.of(), 0, 0, 0, 0, 0, null));
+            }
+        }
+
+        @Override
         public void failReplica(Replica replica, Throwable cause) {
             ShardId shard = replica.getShard();
             ReplicaSlot slot = slots.get(shard);

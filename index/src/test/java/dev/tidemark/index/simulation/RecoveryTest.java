@@ -113,8 +113,6 @@ class RecoveryTest extends RecoveryFixture {
         region.simulation.runFor(Duration.ofSeconds(15));
         assertThat(region.relay.countHolders(SHARD, oldPoint)).isEqualTo(2);
 
-        // The replica reports a failure in order to be opened again.
-        region.processes.get("a").storage().faulty = true;
         Tick laterPoint =
                 region.relay.statusesByNode.get("b").get(SHARD).heldTicks().get(1);
         region.relay.point = laterPoint;
