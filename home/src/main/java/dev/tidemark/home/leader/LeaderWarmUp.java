@@ -76,8 +76,13 @@ public final class LeaderWarmUp {
 
     /** Creates a leader that does all its work on {@code loop}, and whose entries are discarded. */
     static Leader createPrivateLeader(EventLoop loop, AppliedState applied, DocumentReader store) {
+        return new Leader(createPrivateTerm(loop), applied, store, new CommitTimeline(loop.getNanoTime()));
+    }
+
+    static LeaderTerm createPrivateTerm(EventLoop loop) {
+        ProposedRecords proposedRecords = new ProposedRecords();
         LeaderTerm term = new LeaderTerm(
-                new DiscardingLog(),
+                new DiscardingLog(proposedRecords),
                 1,
                 EPOCH_ID,
                 EpochCause.ELECTION,
@@ -85,11 +90,11 @@ public final class LeaderWarmUp {
                 loop,
                 loop,
                 1,
-                new ProposedRecords(),
+                proposedRecords,
                 new CommittedReceipts(),
                 new SimpleMeterRegistry());
         term.memberVersions().markAsFounder();
-        return new Leader(term, applied, store, new CommitTimeline(loop.getNanoTime()));
+        return term;
     }
 
     /** Also encodes and decodes the request and its response, as the transport would. */
@@ -131,9 +136,10 @@ public final class LeaderWarmUp {
         }
     }
 
-    private static final class DiscardingLog implements ReplicatedLog {
+    private record DiscardingLog(ProposedRecords proposedRecords) implements ReplicatedLog {
         @Override
         public CompletableFuture<Long> append(long term, byte[] payload) {
+            proposedRecords.discardRecords();
             return CompletableFuture.completedFuture(0L);
         }
 

@@ -42,6 +42,9 @@ public final class ShadowLeader implements AutoCloseable {
     private static final int BULK_WRITE_COUNT = 100;
     private static final int MAX_PENDING_ENTRY_COUNT = 3;
 
+    /** A larger document warms no more code, and its copies and its analysis are charged to no pool. */
+    private static final int MAX_SOURCE_BYTES = 64 << 10;
+
     /** Keeps the private positions above those of the store, which advances meanwhile. */
     private static final long SEQ_NO_OFFSET = 1L << 40;
 
@@ -101,7 +104,8 @@ public final class ShadowLeader implements AutoCloseable {
         }
         List<WriteOperation> operations = new ArrayList<>();
         for (LogRecord record : entry.batch().decodeRecords()) {
-            if (record instanceof DocumentRecord document) {
+            boolean isLarge = record instanceof DocumentRecord.Put put && put.source().length > MAX_SOURCE_BYTES;
+            if (record instanceof DocumentRecord document && !isLarge) {
                 operations.add(createOperation(document, applied.catalog()));
             }
         }

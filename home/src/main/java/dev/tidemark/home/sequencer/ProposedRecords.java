@@ -23,6 +23,15 @@ public final class ProposedRecords {
         var _ = entries.offer(new Entry(epochId, firstSeqNo, records));
     }
 
+    public boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
+    /** Is for a log that commits nothing, so that no thread takes the records. */
+    public void discardRecords() {
+        entries.clear();
+    }
+
     /**
      * Returns the records of the committed {@code entry} or null, and discards those of earlier entries and other
      * epochs.

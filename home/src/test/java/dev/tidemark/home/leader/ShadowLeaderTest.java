@@ -13,9 +13,12 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.TestTopology;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.AttributeState;
@@ -23,22 +26,28 @@ import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.mapping.Layouts;
+import dev.tidemark.protocol.home.WriteOperation;
+import dev.tidemark.protocol.home.WriteRequest;
+import dev.tidemark.protocol.home.WriteResponse;
 import dev.tidemark.protocol.home.WriteResult;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class ShadowLeaderTest {
     private static final byte[] SOURCE = ("{\"text\":\"" + "x".repeat(300) + "\",\"price\":10}").getBytes(UTF_8);
 
+    private final Catalog empty =
+            Catalog.create(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
+    private final Catalog catalog = new CatalogEditor(empty, 3, Map.of())
+            .createIndex("items", Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS));
+    private final AppliedState applied = new AppliedState(new LogPosition(4, 9), 10, new Tick(4, 1, 3), catalog);
+
     @Test
     @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void repeatsEachKindOfWriteAgainstAStoreThatIsAhead() {
-        Catalog empty =
-                Catalog.create(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
-        Catalog catalog = new CatalogEditor(empty, 3, Map.of())
-                .createIndex("items", Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS));
         var patch = new AttributePatch(List.of(new AttributeValue("price", 1, "10".getBytes(UTF_8))));
         Batch batch = Batch.encodeRecords(List.of(
                 new DocumentRecord.Put(5, 3, "new", 1, SOURCE),
@@ -47,7 +56,6 @@ class ShadowLeaderTest {
                 new DocumentRecord.Delete(8, 3, "deleted", 2),
                 new DocumentRecord.Update(9, 3, "replaced", 2, ExternalVersion.NONE, 2, patch),
                 new DocumentRecord.Put(10, 3, "replaced", 3, SOURCE)));
-        AppliedState applied = new AppliedState(new LogPosition(4, 9), 10, new Tick(4, 1, 3), catalog);
         LogEntry entry = new LogEntry(5, 3, batch, Map.of(), List.of());
 
         try (ShadowLeader shadow = new ShadowLeader(new AdvancedStore())) {
@@ -60,6 +68,43 @@ class ShadowLeaderTest {
                             WriteResult.Outcome.DELETED,
                             WriteResult.Outcome.UPDATED,
                             WriteResult.Outcome.FAILED);
+        }
+    }
+
+    @Test
+    void skipsALargeDocument() {
+        byte[] largeSource = ("{\"text\":\"" + "x".repeat(100_000) + "\"}").getBytes(UTF_8);
+        Batch batch = Batch.encodeRecords(List.of(
+                new DocumentRecord.Put(9, 3, "large", 1, largeSource),
+                new DocumentRecord.Put(10, 3, "new", 1, SOURCE)));
+
+        try (ShadowLeader shadow = new ShadowLeader(new AdvancedStore())) {
+            assertThat(shadow.offerEntry(applied, new LogEntry(5, 3, batch, Map.of(), List.of()))
+                            .join())
+                    .extracting(WriteResult::outcome)
+                    .containsExactly(WriteResult.Outcome.CREATED);
+        }
+    }
+
+    @Test
+    void privateLeaderRetainsNoProposedRecord() {
+        try (ThreadEventLoop loop = new ThreadEventLoop("private-leader")) {
+            LeaderTerm term = LeaderWarmUp.createPrivateTerm(loop);
+            var write = new WriteOperation(WriteOperation.Type.INDEX, "items", "new", SOURCE, null);
+            WriteResponse response = CompletableFuture.supplyAsync(
+                            () -> new Leader(
+                                    term, applied, new AdvancedStore(), new CommitTimeline(loop.getNanoTime())),
+                            loop)
+                    .thenComposeAsync(
+                            leader -> LeaderWarmUp.executeRequest(leader, new WriteRequest(List.of(write))), loop)
+                    .join();
+
+            assertThat(response.results())
+                    .extracting(WriteResult::outcome)
+                    .containsExactly(WriteResult.Outcome.CREATED);
+            assertThat(CompletableFuture.supplyAsync(term.proposedRecords()::isEmpty, loop)
+                            .join())
+                    .isTrue();
         }
     }
 

@@ -38,6 +38,7 @@ final class MemoryField {
     private final byte[] maximumPoint = new byte[Long.BYTES];
     private byte[] valueBytes = new byte[0];
     private int valueByteCount;
+    private int currentDocId = -1;
     private @Nullable OccurrenceStore postings;
     private @Nullable FieldInverter inverter;
 
@@ -58,6 +59,13 @@ final class MemoryField {
         values = new LongColumn(allocator);
         valueTerms = new TermTable(allocator);
         Arrays.fill(minimumPoint, (byte) 0xff);
+    }
+
+    /** Returns false if it has already been called with {@code docId}. */
+    boolean tryBeginDocument(int docId) {
+        boolean isFirstCall = docId != currentDocId;
+        currentDocId = docId;
+        return isFirstCall;
     }
 
     void addValue(int docId, IndexableField field, Analyzer analyzer, TokenBatch batch) throws IOException {
@@ -88,7 +96,7 @@ final class MemoryField {
         }
     }
 
-    /** Follows the last value of a document, also of one that has failed. A repeated call does nothing. */
+    /** Follows the last value of a document, also of one that has failed. */
     void finishDocument(int docId) {
         if (inverter != null && !omitsNorms) {
             norms.addValue(docId, inverter.computeNorm(name, indexOptions));

@@ -71,7 +71,9 @@ public final class MemorySegment {
             for (IndexableField value : document) {
                 MemoryField field = fields.computeIfAbsent(
                         value.name(), name -> new MemoryField(name, allocator, vocabularies, spillFile));
-                documentFields.add(field);
+                if (field.tryBeginDocument(docId)) {
+                    documentFields.add(field);
+                }
                 field.addValue(docId, value, analyzer, batch);
             }
         } finally {

@@ -18,13 +18,19 @@ final class TermTable {
 
     private static final int LENGTH_SHIFT = 3 * Byte.SIZE;
 
+    /**
+     * Slots of this length, 32 MiB, fill to 31/32, and so hold the 2,000,000 terms of the largest document. Doubling them takes 96 MiB
+     * in two contiguous ranges, which a small heap may lack.
+     */
+    private static final int DENSE_SLOTS_LENGTH = 1 << 22;
+
     private final ArrayAllocator allocator;
 
     /** The longest sorted list of term ids that any view has computed. */
     private final AtomicReference<int[]> sharedSortedIds = new AtomicReference<>(new int[0]);
 
     /**
-     * Open addressing, at most two thirds full, with two longs per slot: a term's {@linkplain #encodeHead head}, and its id plus 1
+     * Open addressing, normally at most two thirds full, with two longs per slot: a term's {@linkplain #encodeHead head}, and its id plus 1
      * above its {@linkplain #encodeTail tail}.
      */
     private long[] slots = new long[16];
@@ -86,7 +92,9 @@ final class TermTable {
         offsets[++termCount] = offset + term.length;
         slots[slot] = head;
         slots[slot + 1] = ((long) termCount << Integer.SIZE) | tail;
-        if (termCount * 3L > slots.length) {
+        if (slots.length == DENSE_SLOTS_LENGTH
+                ? termCount > DENSE_SLOTS_LENGTH / 64 * 31
+                : termCount * 3L > slots.length) {
             growSlots();
         }
         return termCount - 1;

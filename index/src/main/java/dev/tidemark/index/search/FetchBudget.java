@@ -15,6 +15,9 @@ final class FetchBudget implements AutoCloseable {
     private static final long LARGE_FETCH_BYTES = 1 << 20;
     private static final long LARGE_BUCKET_COUNT = 20_000;
 
+    /** The tree of a list of short terms and its query take about twelve times their JSON. */
+    private static final long LARGE_BODY_BYTES = 256 << 10;
+
     /** An estimate for the arrays of a bucket, half full, and for its export. */
     private static final long HEAP_BYTES_PER_BUCKET = 75;
 
@@ -25,6 +28,7 @@ final class FetchBudget implements AutoCloseable {
 
     private final SearchLimits limits;
     private final LargeReadPermits permits;
+    private final HeapPressure heapPressure;
     private long byteCount;
     private long bucketCount;
     private long workingByteCount;
@@ -42,6 +46,11 @@ final class FetchBudget implements AutoCloseable {
     }
 
     FetchBudget(SearchLimits limits, LargeReadPermits permits) {
+        this(limits, permits, HeapPressure.PROCESS);
+    }
+
+    FetchBudget(SearchLimits limits, LargeReadPermits permits, HeapPressure heapPressure) {
+        this.heapPressure = heapPressure;
         this.limits = limits;
         this.permits = permits;
     }
@@ -74,6 +83,20 @@ final class FetchBudget implements AutoCloseable {
         }
     }
 
+    /** Precedes the parsing of a request body of {@code bodyBytes}. */
+    void reserveBody(int bodyBytes) {
+        if (bodyBytes > LARGE_BODY_BYTES) {
+            acquirePermit();
+        }
+    }
+
+    /** Throws status 429 if this read is large, and the node needs the heap for work that it cannot refuse. */
+    void checkFreeHeap() {
+        if (permit != null) {
+            heapPressure.checkFreeHeap();
+        }
+    }
+
     void addBuckets(long addedCount) {
         bucketCount += addedCount;
         if (bucketCount > LARGE_BUCKET_COUNT) {
@@ -103,7 +126,7 @@ final class FetchBudget implements AutoCloseable {
 
     /** Blocks for at most the time that a repetition of the attempt would cost. */
     private void acquirePermit() {
-        HeapPressure.PROCESS.checkFreeHeap();
+        heapPressure.checkFreeHeap();
         permit = permit == null ? permits.requestPermit() : permit;
         if (!permit.isDone()) {
             long waitNanos = Math.min(System.nanoTime() - attemptStartNanos, MAX_BLOCKING_NANOS);

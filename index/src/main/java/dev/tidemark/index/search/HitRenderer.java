@@ -17,6 +17,9 @@ import tools.jackson.core.JsonGenerator;
 
 /** Fetches hits, and renders them as elements of a response's {@code hits} array. Not thread-safe. */
 final class HitRenderer implements AutoCloseable {
+    /** The values of a segment keep buffers of up to nine times their longest source, and the segment keeps the values. */
+    private static final int MAX_REUSED_SOURCE_BYTES = 8 << 10;
+
     private final String indexName;
     private final SearchDefinition.HitFields fields;
     private final SourceFilter sourceFilter;
@@ -93,10 +96,15 @@ final class HitRenderer implements AutoCloseable {
         Segment segment = segments.get(hit.segmentIndex());
         BinaryDocValues known = sources[hit.segmentIndex()];
         BinaryDocValues values = known == null ? segment.data().acquireSources() : known;
-        sources[hit.segmentIndex()] = values;
+        sources[hit.segmentIndex()] = null;
         StoredDocuments documents = new StoredDocuments(segment.data().getReader());
         try {
-            return BlockChecksums.readUnverified(() -> documents.readContent(values, hit.docId(), contentSeqNo));
+            StoredDocuments.Content content =
+                    BlockChecksums.readUnverified(() -> documents.readContent(values, hit.docId(), contentSeqNo));
+            if (content.source().length <= MAX_REUSED_SOURCE_BYTES) {
+                sources[hit.segmentIndex()] = values;
+            }
+            return content;
         } catch (IOException | RuntimeException _) {
             return documents.readContent(hit.docId(), contentSeqNo);
         }

@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The timeout and the cancellation flag of one search. Only {@link #cancel} may be called from another thread. */
 final class SearchDeadline {
@@ -11,6 +12,7 @@ final class SearchDeadline {
     private final long startNanos;
     private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
     private Duration timeout;
+    private @Nullable FetchBudget budget;
 
     SearchDeadline(EventLoop clock, Duration timeout) {
         this.clock = clock;
@@ -22,6 +24,11 @@ final class SearchDeadline {
         if (requestedTimeout.compareTo(timeout) < 0) {
             timeout = requestedTimeout;
         }
+    }
+
+    /** Makes {@link #throwIfExpired} also call {@link FetchBudget#checkFreeHeap}, so that a large read releases its memory. */
+    void setBudget(FetchBudget readBudget) {
+        budget = readBudget;
     }
 
     boolean hasElapsed(Duration duration) {
@@ -50,6 +57,9 @@ final class SearchDeadline {
                     "timeout_exception",
                     "the search exceeded its timeout of " + timeout.toMillis()
                             + " ms, and partial results are not returned");
+        }
+        if (budget != null) {
+            budget.checkFreeHeap();
         }
     }
 }

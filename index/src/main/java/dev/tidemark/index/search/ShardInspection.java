@@ -39,6 +39,7 @@ final class ShardInspection {
             SearchDeadline deadline,
             FetchBudget budget) {
         Schema schema = Schema.of(views.getFirst().getLayout());
+        budget.reserveBody(request.body().length);
         JsonNode body = Json.MAPPER.readTree(request.body());
         String id = request.explainedId();
         Workspace.getCurrent().startSearch(deadline::throwIfExpired, budget::addWorkingBytes);

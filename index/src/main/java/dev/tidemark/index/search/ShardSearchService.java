@@ -252,6 +252,7 @@ public final class ShardSearchService implements AutoCloseable {
         Arrays.setAll(readerIds, i -> firstSegments.get(i).data().getShard().getReaderId());
         return responseCache.getResponse(request, views.getFirst().getLayout(), readerIds, () -> {
             deadline.throwIfExpired();
+            budget.reserveBody(request.body().length);
             try (CopyLeases.Lease _ = cache.openLease()) {
                 return new NodeSearch(
                                 request,
@@ -360,6 +361,7 @@ public final class ShardSearchService implements AutoCloseable {
             SearchDeadline deadline,
             BiFunction<List<ShardView>, FetchBudget, R> read) {
         FetchBudget budget = new FetchBudget(limits, largeFetchPermits);
+        deadline.setBudget(budget);
         CompletableFuture<R> response = new CompletableFuture<>();
         queueAttempt(laterRound, deadline, () -> executeRead(views, budget, read))
                 .whenComplete((value, failure) -> {

@@ -5,10 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 
 class TermTableTest {
+    @Test
+    void holdsTheTermsOfTheLargestDocumentInUnder64MebibytesAndGrowsBeyondThem() {
+        ArrayAllocator allocator = new ArrayAllocator();
+        TermTable table = new TermTable(allocator);
+        IntFunction<BytesRef> createTerm = termId -> new BytesRef(Integer.toString(termId, Character.MAX_RADIX));
+
+        IntStream.range(0, 2_000_000).mapToObj(createTerm).forEach(table::addTerm);
+        assertThat(allocator.getAllocatedBytes()).isLessThan(64 << 20);
+        IntStream.range(2_000_000, 2_100_000).mapToObj(createTerm).forEach(table::addTerm);
+
+        assertThat(IntStream.range(0, 2_100_000).filter(termId -> table.findTermId(createTerm.apply(termId)) != termId))
+                .isEmpty();
+    }
+
     /** Zero bytes equal the padding of a slot, and the lengths surround those at which a term stops being inline. */
     @Test
     void numbersTermsThatDifferInOneByteOrOnlyInLength() {

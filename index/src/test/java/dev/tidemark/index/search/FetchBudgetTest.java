@@ -1,10 +1,13 @@
 package dev.tidemark.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.HeapPressure;
+import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.search.FetchBudget.PermitPendingException;
 import dev.tidemark.query.SearchLimits;
 import java.util.List;
@@ -44,6 +47,28 @@ class FetchBudgetTest {
             assertFreePermitCount(twoPermits, 1);
         }
         assertFreePermitCount(twoPermits, 2);
+    }
+
+    @Test
+    void largeReadEndsAtItsNextDeadlineCheckOnceADocumentNeedsTheHeap() {
+        HeapPressure pressure = new HeapPressure(512 << 20, () -> 0);
+        try (ThreadEventLoop loop = new ThreadEventLoop("fetch-budget");
+                FetchBudget budget = new FetchBudget(LIMITS, permits, pressure)) {
+            SearchDeadline deadline = new SearchDeadline(loop, LIMITS.timeout());
+            deadline.setBudget(budget);
+            pressure.addDocumentBytes(100 << 20);
+            assertThatCode(deadline::throwIfExpired).doesNotThrowAnyException();
+            pressure.addDocumentBytes(-(100 << 20));
+            budget.reserveBody(1 << 20);
+            assertFreePermitCount(permits, 0);
+
+            pressure.addDocumentBytes(100 << 20);
+
+            assertThat(catchThrowableOfType(ApiException.class, deadline::throwIfExpired)
+                            .getStatus())
+                    .isEqualTo(429);
+        }
+        assertFreePermitCount(permits, 1);
     }
 
     @Test
