@@ -32,6 +32,9 @@ ROUND_SECONDS = 30
 MAX_LAG_SECONDS = 3
 MAX_HEAP_GROWTH_MEGABYTES = 32
 
+# Twice http.write_timeout, so that the gateway's response to an expired write arrives.
+WRITE_TIMEOUT_SECONDS = 60
+
 # A conflict between the two clients of a kind, a full pool and a timeout are all refusals.
 REFUSAL_STATUSES = {409, 413, 429, 503, 504}
 
@@ -216,12 +219,16 @@ def run_round(cluster: StressCluster, requests: dict[str, Request]) -> list[str]
         while time.monotonic() < deadline:
             response = send_limit_request(url, requests[name])
             status_counts[response.status] += 1
-            if response.status not in {200, 201} | REFUSAL_STATUSES:
+            # A page exceeds this limit once it includes the documents of the large bulk.
+            exceeds_fetch_limit = response.status == 400 and "[search.max_fetch_bytes]" in response.body
+            if response.status not in {200, 201} | REFUSAL_STATUSES and not exceeds_fetch_limit:
                 errors[name] = describe_response(response)
             time.sleep(random.uniform(0.5, 1.5))
 
     with (
-        PeriodicRequests(lambda _: send_request("PUT", f"{urls[0]}/probe/_doc/1", {"title": "hat"}), 0.5) as writes,
+        PeriodicRequests(
+            lambda _: send_request("PUT", f"{urls[0]}/probe/_doc/1", {"title": "hat"}, WRITE_TIMEOUT_SECONDS), 0.5
+        ) as writes,
         PeriodicRequests(lambda _: send_request("GET", f"{urls[0]}/probe/_count"), 0.2) as reads,
         ThreadPoolExecutor(len(urls) * len(requests) + 1) as pool,
     ):
@@ -237,6 +244,8 @@ def run_round(cluster: StressCluster, requests: dict[str, Request]) -> list[str]
     print(f"statuses {dict(status_counts)}; {summary}", flush=True)
     is_served = write_counts[200] > len(writes.samples) / 2 and read_counts[200] > 0
     violations = [f"{name}: {error}" for name, error in errors.items()]
+    if write_counts[0]:
+        violations.append(f"{write_counts[0]} small writes got no response")
     return violations + ([] if is_served and lag_seconds <= MAX_LAG_SECONDS else [summary])
 
 

@@ -26,6 +26,10 @@ public final class HeapPressure {
 
     private static final int MAX_LIVE_PERCENT = 70;
     private static final int MAX_DOCUMENT_PERCENT = 15;
+
+    /** The share of the heap that requests keep beside large documents, so that ordinary bulks and pages pass. */
+    private static final int RETAINED_REQUEST_PERCENT = 3;
+
     private static final Duration REFUSAL_DURATION = Duration.ofSeconds(2);
 
     private final long heapBytes;
@@ -71,13 +75,19 @@ public final class HeapPressure {
         documentBytes.addAndGet(byteCount);
     }
 
-    /** Throws status 429 if a large request must not take more memory now. */
+    /** Throws status 429 if a large request of unknown size must not take more memory now. */
     public void checkFreeHeap() {
+        checkFreeHeap(heapBytes);
+    }
+
+    /** Throws status 429 if large requests must not hold {@code requestBytes} now. */
+    public void checkFreeHeap(long requestBytes) {
         if (nanoClock.getAsLong() - refusalEndNanos < 0) {
             throw ApiException.rejected(
                     "over " + MAX_LIVE_PERCENT + "% of a node's heap is in use, so it refuses large requests");
         }
-        if (documentBytes.get() * 100 > heapBytes * MAX_DOCUMENT_PERCENT) {
+        if (documentBytes.get() * 100 > heapBytes * MAX_DOCUMENT_PERCENT
+                && requestBytes > heapBytes / 100 * RETAINED_REQUEST_PERCENT) {
             throw ApiException.rejected("the indexing of large documents takes over " + MAX_DOCUMENT_PERCENT
                     + "% of a node's heap, so it refuses large requests");
         }

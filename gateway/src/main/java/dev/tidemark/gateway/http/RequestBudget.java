@@ -55,7 +55,7 @@ final class RequestBudget {
                     : ApiException.rejected(reason);
         }
         if (requestBytes > SMALL_REQUEST_BYTES) {
-            HeapPressure.PROCESS.checkFreeHeap();
+            HeapPressure.PROCESS.checkFreeHeap(totalBytes);
         }
     }
 
@@ -87,12 +87,12 @@ final class RequestBudget {
                 setBytes(reservedBytes + byteCount);
                 return;
             }
-            try {
-                checkBytes(reservedBytes + byteCount, usedBytes.addAndGet(byteCount));
-            } catch (ApiException e) {
-                usedBytes.addAndGet(-byteCount);
-                throw e;
-            }
+            long requestBytes = reservedBytes + byteCount;
+            // Bytes that are refused never count, or they would cause the refusal of other requests.
+            usedBytes.updateAndGet(totalBytes -> {
+                checkBytes(requestBytes, totalBytes + byteCount);
+                return totalBytes + byteCount;
+            });
             reservedBytes += byteCount;
         }
 

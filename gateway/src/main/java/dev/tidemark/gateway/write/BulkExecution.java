@@ -140,7 +140,7 @@ final class BulkExecution {
             try {
                 request.authorizeRequest();
                 // The body stays on the heap until the last item, which flow control can delay for a minute.
-                HeapPressure.PROCESS.checkFreeHeap();
+                HeapPressure.PROCESS.checkFreeHeap(request.getBody().length);
             } catch (ApiException e) {
                 unsentResult = WriteResult.ofFailure(e.toError());
             }
