@@ -13,21 +13,35 @@
 
 That document and that bulk now pass.
 
-**Cost.** While such a document is indexed, which took about 20 s per generation on four shared cores, requests over 64 KiB and large reads get 429 from its nodes.
+With all kinds at once, a node still ran out of heap. Without that document none did, but 15 small writes got no response, and the live heap grew from 70 to 248 MB.
 
-**What remains.** With all kinds at once, one node without a gateway still ran out of heap, in the only run. No histogram was taken. Its reads in progress, home's check of the next such document and the compilation of 100,000 synonyms are not stopped.
-The document must either wait for those, which stalls the region, or be indexed in parts through the disk. Neither has been tried.
+## What heap dumps showed
 
-**Tests.** `OversizedBuffersTest.largeRequestsAreRefusedWhileADocumentTakesMuchOfTheHeap`. Only the script covers the release of fields and the end of a bulk. It is expected to fail.
+| holder | size | fix |
+| --- | --- | --- |
+| A follower's warm-up leader kept its first 64 entries, which nothing took. It also copied and analyzed each large document again. | 53 MB, permanently | Its log discards them, and it skips sources over 64 KiB. |
+| Each segment of each tick kept the buffers of the longest source that a search had read. A search kept them for all its segments. | 42 to 59 MB | The buffers of a source over 8 KiB are not reused. |
+| An index node parsed any search body without a permit. One search with a million terms, after the large document, ended a node; that dump was lost, so this cause is from reading. | About twelve times the body, by estimate | A body over 256 KiB needs the permit of a large read first. |
+| A large read in progress kept its memory until its next allocation. | Not measured | Its deadline checks end it with 429 under heap pressure. |
+| The document's term table doubled at 1.4 million terms. | 96 MB, in two arrays | That size fills to 31/32, and stays at 32 MB. |
+| The list of the document's fields had one element per value. | 15 MB | It has one per field. |
 
-## Without that document
+**Refusals of ordinary requests.** Beside such a document, every request over 64 KiB got 429. Requests now keep 3% of the heap.
+And a refused reservation counted until its exception was built, so small requests got 429 with "other requests use [229920193]" of 161 MB. It now never counts.
 
-`--no-nested-tokens` ran once, on four cores that other processes shared. No node ended, and no request got 500, but the script failed:
+**The missing responses** were client timeouts. In a run with 12 of them, home had no stable leader for 31 s on starved cores, and the script's timeout equalled `http.write_timeout`.
+With 60 s, all 195 small writes got a response, two of them 503.
 
-| round | maximum lag | small writes without a response | live heap of the three nodes, MB |
-| --- | --- | --- | --- |
-| Before | | | 67, 70, 74 |
-| 1 | 7.5 s | 9 of 134 | 194, 215, 195 |
-| 2 | 1.9 s | 6 of 83 | 223, 212, 248 |
+**The remaining growth** is in bounded caches: after two rounds, a node had 22 MB of schema, about 30 MB of catalogs with the changed synonyms, and about 40 MB of log batches. The dump's total rose from 144 to 151 MB in the second round.
 
-None of this has been analysed. The lag and the missing responses need a run on cores of their own. The heap may hold the catalogs of the changed synonyms, which three bounded caches keep; a leak is not excluded.
+**Cost.** While such a document is indexed, about 20 s per generation on four shared cores, its nodes refuse large reads, and requests beyond 3% of the heap.
+Searches with a body over 256 KiB queue for a permit, of which a heap of up to 1 GB has one. A term table with 1.4 to 2 million terms has longer probes; that was not timed.
+
+## What remains
+
+No node ended in two complete runs, but the margin is too small to call that fixed: the live heap after a full collection reached 375 MB in the part of the first that was read, and 476 MB in the second, on the node without a gateway. No dump shows that moment.
+The document takes about 180 MB, and a compilation of 100,000 synonyms had taken 47 MB when it was 40% done. Both are saved data, neither waits for the other, and the compilation is charged to no pool. The pools also add up to more than 512 MB.
+
+The script fails on its lag, which was 2 to 50 s at a load average over 200, and in one run on the growth of the heap between its rounds.
+
+**Tests.** `OversizedBuffersTest`, `ShadowLeaderTest`, `HitRendererTest`, `LargeSearchBodyTest`, `FetchBudgetTest`, `TermTableTest` and `RequestBudgetTest`. Only the script covers the release of fields, the list of fields and the end of a bulk. It is expected to fail.
