@@ -34,3 +34,5 @@ As a fourth voter, a witness does not help: a majority is then three, and the de
 On three machines the witness can only be the lagging follower itself, which would have to acknowledge entries after a gap. That is safe in a protocol whose new leader collects each entry from a majority, such as Multi-Paxos.
 In Raft a voter compares only the ends of the logs. If the current follower then failed and the old leader returned, neither remaining node could lead: one lacks the new entries, and the other the gap.
 So a fix is possible in principle, but it needs another election and log format than those of Ratis.
+
+**Second reading,** by an independent model. The argument holds for Raft with three voters: a change of members needs the same majority, and throttling cannot bound the backlog of a follower that has just returned. It is a trade-off and no impossibility, since another protocol could acknowledge after a gap.

@@ -39,3 +39,5 @@ A reviewer disputed the argument, because `write.min_rate` is a setting. Neither
   regions, although every read is still served. In the script, it would limit a cluster that is sized for 30,000 writes/s to 100. Both break the documented rate that home always admits, after one fault, to shorten an outage that takes two.
 - **Replacing the slow copy from its peer's files.** The script has two index nodes, and the files would cross the link that is too slow for the stream. With a third node, a replacement would bound the time of exposure to its delay plus the copy, and
   would be worth building. A loss of the current copy within that time still stops the reads, so the bug would remain.
+
+**Second reading,** by an independent model. Both refutations hold, and the reader found no fix for searches on two index nodes. A read by id could still be exact, from the slow copy and that id's later records on the relays. That is unbuilt.

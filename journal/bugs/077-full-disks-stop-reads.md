@@ -37,3 +37,5 @@ A reviewer disputed the argument, because it assumes that the shard cannot be se
 - **Forwarding the shard's reads to another region.** A read needs exactly this region's tick. Another region keeps a tick only for seconds around its own point, and may be behind or unreachable, or not exist. A region that forwards
   also no longer survives the loss of its link. Not built.
 - **Reserving disk for the live stream.** `DiskBudget` does that against the node's own merges and rebuilds. A reserve is finite, so the stream, or another program's files, fills it in the end.
+
+**Second reading,** by an independent model. The argument holds for searches of an index with a write that no node can store. It does not cover a read of an id without a later record, or a shard without a later write, whose old state is exact at the new watermark. On real processes, a replica of 300 MB stayed with 44 MB free and moved with 11 MB.

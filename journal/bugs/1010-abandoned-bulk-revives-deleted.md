@@ -46,3 +46,5 @@ Reserving the document instead makes its counter wait for a round trip to the ot
 **Cost.** Up to 20 small messages per second from each gateway with pending writes, and one key lookup per pending request and interval. An unversioned write that overwrites a document, or recreates an id, that another request has just written waits for one more round trip and a renewal.
 In one run of 15 updates per version on a busy machine, beside about 20 increments per second of the same document, the median from `us-west` rose from 104 to 255 ms. It was 41 and 44 ms at home, and the increments took 30 and 27 ms.
 The writes of a paused gateway wait for it after 1 s. A gateway of 0.4.0 sends no lease, and a leader of 0.4.0 ignores it.
+
+**Second reading,** by an independent model. On real processes, a gateway's pause of 0.3 s overwrote none of 16 writes, against 8 of 8 under 0.4.0. At a round trip of 200 ms, the median write took 227 ms against 225, but 507 against 236 beside a counter, and 400 against 231 with three writers of one document. That was before a gateway's own earlier requests were exempt. A reservation is rejected above for its cost only, so it is left to try.

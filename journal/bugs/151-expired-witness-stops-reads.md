@@ -46,3 +46,5 @@ A reviewer disputed the argument with two fixes. Neither was built, and this ref
 - **A stored machine id.** It tells a reboot from a move, so a relay that has moved, or is empty, could be made to wait for *both* peers. That excludes run 2, and a marker would never need to expire. But it needs ids that no two machines share, which
   cloned images and containers break, and a shared id then lowers the watermark silently. It also stops a connected region without a bound after one dead relay and one replaced disk, which today costs 31 s. That is two faults, where this bug takes four.
   As a setting, it is the operator's assertion that `--force-recovery` already makes.
+
+**Second reading,** by an independent model. The argument holds only while machines have no identity. A stored machine id would tell the two runs apart, at another cost, so this is a trade-off and no impossibility.

@@ -25,3 +25,5 @@ An independent model tester of writes showed the same 409 after an upgrade: 0.3.
 gets 409 too, since it could overwrite a confirmed version 11. So does a versioned update, which could repeat an increment. So does the delete, if a later update was no attribute update: only a new origin in every format could record that. An unversioned delete works. To repair an index, load the database into a new one. The script `upgrade_earlier_updates_block_versioned_delete` shows it, and is expected to fail.
 
 **Second reading** of the argument that no fix is possible, by an independent model. Holds after two or more updates. It named two cases after one update. The fix covers the delete after attribute updates. The equal index operation was built, and [overwrote confirmed writes](1554-assignment-and-equal-version-overwrite.md), so it was undone.
+
+**Second reading,** by an independent model. A further reader could not refute the argument for what remains.

@@ -61,3 +61,5 @@ A document that an earlier release gave both values keeps them until those keys 
 The property test found that a patch with both a null and an empty object for one path can report `updated` when it is repeated, though no value changes.
 
 **Second reading** of the argument that no fix is possible, by an independent model. Holds: no saved result is right for both readings. "Each such 400 is worse" does not hold for a repeated null at a visible path in an update that changes nothing else, which now gets 400.
+
+**Second reading,** by an independent model. The argument for what remains could not be refuted.

@@ -55,3 +55,5 @@ Each way out breaks one of those two premises, or changes the request, which the
 | A lease: R refuses bare numbers some time after its last contact, and home waits that long after a reboot | Exact, but every client that sends its last `_seq_no` gets 412 throughout every ordinary cut, against P4. |
 | Refuse bare numbers always | Breaks every such client, and those that cannot read response headers. |
 | Random positions, with R refusing those that its history has skipped | The refusal is built. Random positions would only lower the probability, since they must rise and stay below 2^53. |
+
+**Second reading,** by an independent model. The argument holds. It assumes that home's next position is deterministic: a random jump would make the case unlikely, which is a mitigation and no fix.

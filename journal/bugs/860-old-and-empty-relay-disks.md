@@ -43,3 +43,5 @@ A connected region has the same two executions if the disks are copies from afte
 `RelayReplacementTest.decreasesInACutOffRegionIfBothHoldersHaveLostThePoint`, `NO_LIMIT` in the model, and the script without options are the expected failures.
 
 **Second reading** of the argument that no fix is possible, by an independent model. Holds for a cut-off region whose processes have all restarted. It proposed the gateway as a witness, which is now built. Still not built is waiting for home whenever home answers, which was rejected for availability only: `resumesAtTheLastPointAfterAPowerLossWithOneEmptyDisk` demands the opposite, for the brief's region that is behind.
+
+**Second reading,** by an independent model. The argument holds for a cut-off region whose processes have all restarted. For a connected one, waiting for home is left to try, at a cost in availability.

@@ -29,3 +29,5 @@ A third case remains too: a replayed unmapped `"sale.buyer"` lands beside the st
 **Tests.** `FeedReplayTest`, and `--partial-point` and `--cleared-object` of the script below. The script `writes_unversioned_replay_keeps_outdated_content` and `PartialUpdateTest.clearsAnUnmappedDottedKeyAgainInAReplay` show the remainder, and are expected to fail.
 
 **Second reading** of the argument that no fix is possible, by an independent model. Holds for the limit on the size. It did not cover the reported case, which has been fixed since.
+
+**Second reading,** by an independent model. The argument for what remains could not be refuted.

@@ -18,3 +18,5 @@ A file without those lines, which every upgraded cluster has until `init` runs a
 **Tests.** `KeyReloadTest`.
 
 **Second reading** of the fix, by an independent model. Fixed as reported, for a file of 0 bytes. Open for a copy of a file without the comment lines that pauses for over 1 s. It has the bytes of a revocation of the last keys, which must apply within 2 s. `KeyReloadTest.keepsTheKeysWhileACopyOfAFileWithoutCommentLinesPauses` is the expected failure.
+
+**Second reading,** by an independent model. The argument for what remains could not be refuted.
