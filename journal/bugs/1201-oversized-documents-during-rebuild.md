@@ -13,4 +13,4 @@
 **Cost.** On a small heap, an oversized live record can wait for one oversized document of a rebuild.
 
 **Tests.** `OversizedBuffersTest.documentWaitsUntilTheOversizedBufferOfAnotherShardIsOnDisk` with both priorities, `liveRecordGetsThePermitBeforeAnEarlierBackfill`, and `CpuSchedulerTest.rebuildDoesNotYieldWhileALiveRecordWaitsForIt`.
-`stress_oversized_documents_during_rebuild --nested --heap 512m` failed before the fix, and passed with four saved documents. Since the fix of [1521](1521-large-document-beside-large-requests.md), two of them get 429 instead.
+`stress_oversized_documents_during_rebuild --nested --heap 512m` failed before the fix, and passed with four saved documents.
