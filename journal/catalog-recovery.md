@@ -29,3 +29,6 @@ On 876471e9, an independent model tester ran the seeds 14601 to 14610, which dra
 | Three | Passed after a first attempt on overloaded cores was aborted. |
 | Two | Passed after errors of the campaign itself were fixed. |
 | 14610 | First lost the last writes, because it killed every relay that held them before their next sync, which is a documented loss. It passed with a refresh before the kill. |
+
+Two later seeds found more. In 15701 (`bootstrap,restore,same-backup --deleted --canaries`), two deleted indexes had one uuid, because one recovery had copied both (bug 1573).
+In 15702 (`majority,elsewhere --layout`), a rebuild with `number_of_replicas: 0` put a shard on the node that was down, and still waited for it after four minutes. The campaign now draws one replica with `majority`.
