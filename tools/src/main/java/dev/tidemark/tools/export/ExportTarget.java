@@ -342,6 +342,8 @@ public final class ExportTarget {
         CatalogTransition transition = changes.createTransition(homeCatalog, sharedSeqNo);
         CatalogClient client = new CatalogClient(gateway);
         if (client.listDifferences(transition).isEmpty()) {
+            // A concurrent load may have repeated the changes since homeCatalog was fetched.
+            setHomeState(fetchCurrentHistory());
             return;
         }
         client.recoverCatalog(client.omitWrittenIndexes(transition, homeCatalog));

@@ -206,6 +206,23 @@ class ExportTargetTest {
     }
 
     @Test
+    void continuesAfterAConcurrentLoadHasRepeatedTheLostDeletions() throws IOException {
+        Catalog base = createCatalog("{}");
+        WriteHold hold = WriteHold.createForBackup(base, BACKUP_SEQ_NO);
+        unexportedChanges = new UnexportedChanges(
+                EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(EMPTY_CATALOG), List.of());
+        setHomeState(base.withWriteHold(hold), INDEX);
+        ExportTarget target = createTarget(createIndex(BACKUP_SEQ_NO + 1), true);
+        setHomeState(EMPTY_CATALOG.withWriteHold(hold));
+        addRoute("/_history/catalog/_compare", 200, new CompareCatalogRequest.Result(List.of()));
+        addRoute("/items", 200, Map.of());
+
+        target.prepareIndex();
+
+        assertThat(messages).containsExactly("created index [items]");
+    }
+
+    @Test
     void namesAnAliasThatWasRevertedAfterAnEarlierExport() throws IOException {
         var index = new IndexMetadata(INDEX.id(), "items", List.of(), Map.of(), null)
                 .withChanges(ChangePositions.NONE.recordAliases(List.of("sale"), EXPORT_SEQ_NO));
@@ -295,7 +312,7 @@ class ExportTargetTest {
                 new CompletedRecovery(BACKUP_SEQ_NO, RECOVERED_SEQ_NO, HOLD_END_SEQ_NO, null));
     }
 
-    private void setHomeState(Catalog catalog, ServedIndex index) {
+    private void setHomeState(Catalog catalog, ServedIndex... indexes) {
         var epochs = LOST_HISTORY.appendEpoch(8, BACKUP_SEQ_NO + 1).epochs();
         gateway.removeContext("/_history/home");
         addRoute(
@@ -308,7 +325,7 @@ class ExportTargetTest {
                         epochs,
                         List.of(),
                         List.of(),
-                        List.of(index),
+                        List.of(indexes),
                         Map.of(),
                         EncodedCatalog.encodeCatalog(catalog)));
     }
