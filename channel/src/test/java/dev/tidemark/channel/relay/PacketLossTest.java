@@ -33,7 +33,7 @@ class PacketLossTest {
     @Test
     void sendsParityOnlyWhilePacketsAreLost() {
         runWrites(11);
-        recorder.pollMaxLag();
+        assertThat(recorder.pollMaxLag()).as("before parity has started").isLessThan(Duration.ofSeconds(3));
         double lossyByteRatio = runWrites(15);
         assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(300));
         assertThat(lossyByteRatio).isLessThan(1.75);

@@ -40,6 +40,9 @@ class LostHistoryGuardTest {
             case "behind" -> sendReport(regions.getLast(), "us", 0, false);
             default -> {}
         }
+        if (lastRegionState.equals("mismatch")) {
+            home.call(new ReleaseWriteHoldRequest());
+        }
 
         assertThat(writeDocument() > CLOCK_SEQ_NO).isEqualTo(!lastRegionState.equals("following"));
         home.unusedSeqNo = 2 * CLOCK_SEQ_NO;
@@ -101,6 +104,7 @@ class LostHistoryGuardTest {
         home.unusedSeqNo = CLOCK_SEQ_NO;
         home.createIndex("listings", "{}");
         sendReport("us", null, 2 * CLOCK_SEQ_NO, true);
+        home.call(new ReleaseWriteHoldRequest());
 
         assertThat(writeDocument()).isGreaterThan(2 * CLOCK_SEQ_NO + History.SKIPPED_SEQ_NO_COUNT);
     }
@@ -114,7 +118,6 @@ class LostHistoryGuardTest {
     }
 
     private long writeDocument() {
-        home.call(new ReleaseWriteHoldRequest());
         return home.write(new WriteOperation(
                         WriteOperation.Type.INDEX, "listings", "1", SimulatedHome.encodeJson("{}"), null))
                 .getFirst()

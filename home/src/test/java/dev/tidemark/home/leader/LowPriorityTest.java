@@ -48,7 +48,7 @@ class LowPriorityTest {
         assertThat(measureLowRate(3_000, 50_000, 4)).isBetween(400L, 600L);
         assertThat(maxNormalLatencyMs).isLessThan(100);
 
-        measureLowRate(0, 0, 5);
+        measureLowRate(0, 0, 3);
         assertThat(measureLowRate(0, 0, 2)).isGreaterThan(3_000);
     }
 
