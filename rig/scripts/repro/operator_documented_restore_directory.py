@@ -8,8 +8,8 @@ import re
 import shutil
 import signal
 
-from harness import IS_CONTROL, PROJECT_DIRECTORY, run_cli, run_reproduction
-from operator_support import create_index, run_parallel, write_bulk
+from harness import IS_CONTROL, PROJECT_DIRECTORY, run_cli, run_reproduction, wait_until
+from operator_support import create_index, get_health, is_green_but_for_hold, resume_writes, run_parallel, write_bulk
 from upgrade_support import Deployment
 
 
@@ -43,6 +43,11 @@ def reproduce() -> list[str]:
 
         run_parallel(restore_on_empty_disk, deployment.node_names)
         deployment.start_nodes()
+        url = deployment.get_url()
+        if not wait_until(lambda: deployment.try_bootstrap() and is_green_but_for_hold(url), 240):
+            raise RuntimeError(f"health has a problem other than the write hold after 240 s: {get_health(url)}")
+        if not deployment.is_green():
+            resume_writes(url)
         deployment.require_green()
         response = deployment.send_request("GET", "/listings/_doc/listing-1")
         if response.status != 200:

@@ -12,11 +12,14 @@ from operator_support import (
     LOG_NODES,
     create_backup,
     create_index,
+    get_health,
     get_nodes,
+    is_green_but_for_hold,
     kill_nodes,
     refresh_region,
     require_success,
     restore_node,
+    resume_writes,
     run_membership_command,
     run_parallel,
     start_nodes,
@@ -58,7 +61,12 @@ def reproduce() -> list[str]:
             status = send_request("GET", f"{url}/listings/_doc/earlier?max_lag=5s").status
             return status, get_nodes(url).get(INDEX_NODE, {}).get("state")
 
-        if wait_until(lambda: get_progress() == (200, "drained"), 40):
+        deadline = time.monotonic() + 40
+        if not wait_until(lambda: get_progress()[1] == "drained" and is_green_but_for_hold(url), 40):
+            return [f"40 s after the drain of {INDEX_NODE}, the progress is {get_progress()}: {get_health(url)}"]
+        # No read is fresh during the restore's write hold.
+        resume_writes(url)
+        if wait_until(lambda: get_progress() == (200, "drained"), deadline - time.monotonic()):
             return []
         return [f"40 s after the drain of {INDEX_NODE}, the status of a read and the node's state are {get_progress()}"]
 

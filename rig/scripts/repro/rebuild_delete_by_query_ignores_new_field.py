@@ -3,14 +3,18 @@
 
 PUT _mapping adds renewed, and 100 listings are saved with renewed: true. A delete of the expired listings that are
 not renewed then deletes them in us-west, which was cut off during the change. --control waits for that region's switch.
+With --in-place, the field is added without a rebuild.
 """
 
 import os
+import sys
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
+from rebuild_support import add_field
 from security_support import require_success
 from stress_support import describe_response, load_documents
 
+IS_IN_PLACE = "--in-place" in sys.argv
 MAPPINGS = {"dynamic": "strict", "properties": {"title": {"type": "text"}, "expired": {"type": "boolean"}}}
 RENEWED_QUERY = {"term": {"renewed": True}}
 DELETE_QUERY = {"bool": {"filter": {"term": {"expired": True}}, "must_not": RENEWED_QUERY}}
@@ -23,8 +27,7 @@ def reproduce() -> list[str]:
         load_documents(cluster.get_url(), "listings", ({"title": os.urandom(120).hex(" ", 3)} for _ in range(30_000)))
         require_success(send_request("POST", f"{remote_url}/_refresh"))
         cluster.run_local("cut", "us-west")
-        addition = {"properties": {"renewed": {"type": "boolean"}}}
-        if not send_request("PUT", f"{home_url}/_mapping?timeout=90s", addition, timeout=100).body["acknowledged"]:
+        if not add_field(cluster.get_url(), "listings", "renewed", "boolean", IS_IN_PLACE):
             raise RuntimeError("PUT _mapping is not acknowledged within 90 s")
         bulk = send_request("POST", f"{home_url}/_bulk", '{"index":{}}\n{"expired":true,"renewed":true}\n' * 100)
         saved_count = sum(item["index"]["status"] == 201 for item in bulk.body["items"])
@@ -35,7 +38,7 @@ def reproduce() -> list[str]:
         def get_replication() -> dict:
             return send_request("GET", f"{remote_url}/_count").body["_replication"]
 
-        if IS_CONTROL and not wait_until(lambda: get_replication()["generation"] == 2, 90):
+        if IS_CONTROL and not IS_IN_PLACE and not wait_until(lambda: get_replication()["generation"] == 2, 90):
             raise RuntimeError("us-west does not serve generation 2 within 90 s")
         print(f"us-west: {get_replication()}")
         deletion = send_request("POST", f"{remote_url}/_delete_by_query?max_lag=3s", {"query": DELETE_QUERY})

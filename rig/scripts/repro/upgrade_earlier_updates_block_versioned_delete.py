@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two updates under 0.3.0 consume the database's next versions, so the sale's delete gets 409 after the upgrade.
 
-TIDEMARK_PREVIOUS_HOME is a built checkout of 0.3.0. --control sends one update.
+TIDEMARK_PREVIOUS_HOME (0.3.0) is a built checkout. --control sends one update.
 """
 
 from harness import IS_CONTROL, run_reproduction, wait_until

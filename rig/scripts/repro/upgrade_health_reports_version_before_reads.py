@@ -3,7 +3,7 @@
 `cluster_version` "0.5", and then reads the change feed through the same gateway.
 
 Expected: the feed answers, or gets a retryable status; docs/deployment.md#upgrades allows a 400 only until that version is
-shown. TIDEMARK_PREVIOUS_HOME is a built checkout of 0.3.0. --control waits 5 s before the read.
+shown. TIDEMARK_PREVIOUS_HOME (0.3.0) is a built checkout. --control waits 5 s before the read.
 """
 
 import time

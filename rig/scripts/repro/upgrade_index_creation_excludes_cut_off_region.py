@@ -2,7 +2,7 @@
 """A region of 0.3.0 is cut off while home is upgraded. The only index is then deleted and created again, as for a reload.
 
 Expected: the disconnected members keep `cluster_version` at "0.3" (docs/deployment.md#upgrades), so the region catches up
-after the heal. TIDEMARK_PREVIOUS_HOME is a built checkout of 0.3.0. --control keeps a second index.
+after the heal. TIDEMARK_PREVIOUS_HOME (0.3.0) is a built checkout. --control keeps a second index.
 """
 
 import harness

@@ -2,7 +2,7 @@
 """After an upgrade from 0.3.0, the price of a document changes whose last write was a partial update under 0.3.0.
 
 Expected: at cluster version 0.4 that is an attribute update, so the document keeps its `_doc` value and its position
-among ties. TIDEMARK_PREVIOUS_HOME is a built checkout of 0.3.0. --control omits the update under 0.3.0.
+among ties. TIDEMARK_PREVIOUS_HOME (0.3.0) is a built checkout. --control omits the update under 0.3.0.
 """
 
 import harness

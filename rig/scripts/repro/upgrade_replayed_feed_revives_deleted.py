@@ -4,7 +4,7 @@
 The index has `allow_recreate: always`. A feed sends an upsert and a delete with external version 101, and repeats both.
 Expected: the id ends deleted, by the rule of 0.4.0 (201, 200) or that of 0.5.0 (410, 409). Got: 201 and 409, so it is live.
 The ids are replayed with a leader of 0.5.0 at cluster version 0.4, and then at cluster version 0.5.
-TIDEMARK_PREVIOUS_HOME is a built checkout of 0.4.0. --control upgrades no node.
+TIDEMARK_PREVIOUS_HOME (0.4.0) is a built checkout. --control upgrades no node.
 """
 
 import os
