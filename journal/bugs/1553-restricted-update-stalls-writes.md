@@ -6,6 +6,6 @@
 
 **Cause.** `RestrictedUpdateLimits` matched the path of every element against every pattern, on a thread of the sequencer.
 
-**Fix.** It matches each path once. The check is deferred to a worker once its distinct paths have four characters per byte of the request, or 65,536.
+**Fix.** It matches each path once. The check is deferred to a worker once its distinct paths have four characters per byte of the request, or 65,536, and for a body over 64 KiB. Without that last rule, the script saw 9.5 and 29.8 s on overloaded cores.
 
 **Tests.** `ScriptedUpdateTest.defersTheMatchingOfManyLongPaths`, and the script `writes_restricted_update_stalls_writes`.

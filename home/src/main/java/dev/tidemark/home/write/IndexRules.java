@@ -37,6 +37,9 @@ final class IndexRules {
     /** A script merges the source once per statement, and every other write waits for the threads of the sequencer. */
     static final int MAX_QUICK_REPEATED_BYTES = 256 << 10;
 
+    /** The check of a restricted update visits every member of its body. */
+    private static final int MAX_QUICK_RESTRICTED_BYTES = 64 << 10;
+
     private final long indexId;
     private final WrittenPaths writtenPaths;
     private final DeletedIdPolicy deletedIdPolicy;
@@ -171,7 +174,8 @@ final class IndexRules {
         }
         checks.runUpdateCheck(
                 new SourceChecks.UpdateKey(rules, ByteBuffer.wrap(updateBody), restricted, replayable),
-                edit.countRepeatedBytes(0) > MAX_QUICK_REPEATED_BYTES,
+                edit.countRepeatedBytes(0) > MAX_QUICK_REPEATED_BYTES
+                        || (restricted && updateBody.length > MAX_QUICK_RESTRICTED_BYTES),
                 maxPathCharacterCount -> {
                     if (restricted) {
                         HiddenValueGuard.checkRestrictedEdit(edit, this, maxPathCharacterCount);

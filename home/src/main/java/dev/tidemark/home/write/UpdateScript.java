@@ -69,7 +69,7 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
     public SourceMerger.Merged applyTo(byte[] source, IndexRules index, int maxMemberCount) {
         byte[] result = source;
         for (Statement statement : statements) {
-            byte[] value = statement.computeLiteral(findMember(result, statement), index);
+            byte[] value = statement.computeLiteral(findMember(result, statement, index), index);
             if (value[0] == '{') {
                 // An assignment replaces a stored object, into which a partial document would merge.
                 result = index.clearBeforeAssignment(result, statement.createPatch(NULL_LITERAL), maxMemberCount)
@@ -131,18 +131,18 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
      * Returns the statement's field, or null if it is missing. Throws status 400 if a parent is no object, unless an assignment can create
      * that parent without replacing a value. A replay may find the parent cleared by a later update.
      */
-    private static @Nullable Member findMember(byte[] source, Statement statement) {
+    private static @Nullable Member findMember(byte[] source, Statement statement, IndexRules index) {
         Member member = JsonMembers.wrapRoot(source);
         // Whether a parent may be stored under other keys. No other sibling counts, since it may be hidden.
-        boolean mayHaveOtherSpelling = statement.keys().stream().anyMatch(key -> key.contains("."));
+        boolean mayHaveOtherSpelling = false;
         for (int depth = 0; depth < statement.keys().size(); depth++) {
             if (member == null || !member.isObject()) {
+                String parentName = String.join(".", statement.keys().subList(0, depth));
                 if (statement.operator() == Operator.ASSIGN
                         && !mayHaveOtherSpelling
-                        && (member == null || UnmappedPrefixes.isCleared(member))) {
+                        && (member == null || isReplaceable(member, parentName, index))) {
                     return null;
                 }
-                String parentName = String.join(".", statement.keys().subList(0, depth));
                 throw createFailure(
                         statement, "[" + parentName + "] is " + (member == null ? "missing" : "not an object"));
             }
@@ -152,11 +152,19 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
                     ".", statement.keys().subList(depth, statement.keys().size()));
             member = null;
             for (Member sibling : siblings) {
-                mayHaveOtherSpelling |= sibling.name().contains(".") && path.startsWith(sibling.name() + ".");
-                member = sibling.name().equals(key) ? sibling : member;
+                if (sibling.name().equals(key)) {
+                    member = sibling;
+                } else {
+                    mayHaveOtherSpelling |= path.startsWith(sibling.name() + ".");
+                }
             }
         }
         return member;
+    }
+
+    /** An array of hidden elements reads as an empty one, so both must have the same status. */
+    private static boolean isReplaceable(Member parent, String path, IndexRules index) {
+        return UnmappedPrefixes.isCleared(parent) && !(parent.isArray() && index.mayExcludeDescendant(path));
     }
 
     private static String computeValue(@Nullable Member stored, Statement statement, IndexRules index) {

@@ -66,6 +66,7 @@ class ScriptedUpdateTest {
             {}                        | ctx._source.views = 1; ctx._source.views++    | {'views':2}
             {'shop':{'a':1,'b':1}}    | ctx._source.shop.b++                          | {'shop':{'a':1,'b':2}}
             {}                        | ctx._source.a.b.c = 2                         | {'a':{'b':{'c':2}}}
+            {'u':null}                | ctx._source.u['9.5'] = 0                      | {'u':{'9.5':0}}
             {'secret.email':1}        | ctx._source.a.b = 2                           | {'secret.email':1,'a':{'b':2}}
             {'a':[]}                  | ctx._source.a.b = params.shop                 | {'a':{'b':{'b':2}}}
             {'shop.b':1}              | ctx._source['shop.b']++                       | {'shop.b':2}
@@ -104,6 +105,8 @@ class ScriptedUpdateTest {
             {'a':1}                        | ctx._source.a.b = 2                  | [a.b]: [a] is not an object
             {'a.b':[{'c':1,'d':1}]}        | ctx._source.a.b.c = 2                | [a.b.c]: [a] is missing
             {'a':null,'a.b':[{'c':1,'d':1}]} | ctx._source.a.b.c = 2              | [a.b.c]: [a] is not an object
+            {'a':{'b':[{'c':1,'d':1}]}}    | ctx._source['a.b'].c = 2             | [a.b.c]: [a.b] is missing
+            {'bids':[]}                    | ctx._source.bids.probe = 1           | [bids.probe]: [bids] is not an object
             {}                             | ctx._source.a.b++                    | [a.b]: [a] is missing
             {'views':1}                    | ctx._source.views += params.text     | [params.text] of field [views] is not a number
             {'views':1}                    | ctx._source.views += params.other    | [params] has no [other]
