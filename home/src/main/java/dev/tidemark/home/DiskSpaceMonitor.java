@@ -56,7 +56,7 @@ final class DiskSpaceMonitor implements AutoCloseable {
         String warning = "is nearly full, with under " + (minFreeBytes >> 20) + " MB free";
         List<String> names = catalog.deletedIndexes().stream()
                 .limit(MAX_NAMED_INDEX_COUNT)
-                .map(deleted -> deleted.index().name() + " (uuid " + deleted.getUuid() + ")")
+                .map(deleted -> deleted.index().name() + " (uuid " + catalog.getUniqueUuid(deleted) + ")")
                 .toList();
         return Optional.of(
                 names.isEmpty()

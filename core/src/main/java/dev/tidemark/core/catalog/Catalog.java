@@ -265,12 +265,23 @@ public record Catalog(
     /** Returns the deleted index, or throws status 404. */
     public DeletedIndex getDeletedIndex(String uuid) {
         return deletedIndexes.stream()
-                .filter(deleted -> deleted.getUuid().equals(uuid))
+                .filter(deleted -> deleted.getQualifiedUuid().equals(uuid)
+                        || (deleted.getUuid().equals(uuid)
+                                && getUniqueUuid(deleted).equals(uuid)))
                 .findFirst()
                 .orElseThrow(() -> new ApiException(
                         404,
                         "resource_not_found_exception",
                         "no deleted index has the uuid [" + uuid + "]; see GET /_deleted_indices"));
+    }
+
+    /** Returns the uuid by which clients restore or purge {@code deleted}. The indexes that one recovery copies have the same start position. */
+    public String getUniqueUuid(DeletedIndex deleted) {
+        IndexMetadata index = deleted.index();
+        boolean isAmbiguous = Stream.concat(
+                        indexes.stream(), deletedIndexes.stream().map(DeletedIndex::index))
+                .anyMatch(other -> other.id() != index.id() && other.getStartSeqNo() == index.getStartSeqNo());
+        return isAmbiguous ? deleted.getQualifiedUuid() : deleted.getUuid();
     }
 
     /** Returns the ids of the indexes whose documents home stores, deleted or not. */

@@ -18,6 +18,11 @@ public record DeletedIndex(
         return index.getUuid();
     }
 
+    /** Unlike {@link #getUuid}, it differs between the indexes that one catalog record has restored. */
+    public String getQualifiedUuid() {
+        return getUuid() + "-" + index.id();
+    }
+
     public DeletedIndex withHighestGenerationNumber(int number) {
         return new DeletedIndex(index, number, deletedAtMillis, retentionMillis, elapsedMillis);
     }

@@ -39,7 +39,7 @@ record DeletedIndexRoutes(HomeCalls home, IndexRoutes indexes) {
                 Instant deletedAt = Instant.ofEpochMilli(deleted.deletedAtMillis());
                 entries.addObject()
                         .put("index", deleted.index().name())
-                        .put("uuid", deleted.getUuid())
+                        .put("uuid", response.catalog().getUniqueUuid(deleted))
                         .put("deleted_at", deletedAt.toString())
                         .put(
                                 "expires_at",

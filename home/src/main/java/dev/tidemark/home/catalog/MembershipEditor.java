@@ -182,7 +182,9 @@ public final class MembershipEditor {
         Topology next = removeNodes(node -> node.region().equals(region), removeKey(topology.votingSets(), region));
         checkRoles(next, "cannot remove region [" + region + "] before a log node is added");
         RegionRemoval removal = new RegionRemoval(region);
-        catalog.deletedIndexes().forEach(deleted -> removal.checkDeletedIndex(deleted.index(), topology.listRegions()));
+        catalog.deletedIndexes()
+                .forEach(deleted -> removal.checkDeletedIndex(
+                        deleted.index(), catalog.getUniqueUuid(deleted), topology.listRegions()));
         return createCatalog(
                 next, catalog.indexes().stream().map(removal::removeRegion).toList());
     }

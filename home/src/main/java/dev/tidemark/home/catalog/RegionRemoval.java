@@ -44,12 +44,12 @@ record RegionRemoval(String region) {
     }
 
     /** A restore drops the removed regions from a deleted index. Throws status 409. */
-    void checkDeletedIndex(IndexMetadata index, List<String> currentRegions) {
+    void checkDeletedIndex(IndexMetadata index, String uuid, List<String> currentRegions) {
         Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
         activeGenerations.keySet().retainAll(currentRegions);
         checkCutoverRemains(
                 index.withGenerations(index.generations(), activeGenerations, index.rebuild()),
-                "the deleted index [" + index.name() + "] with uuid [" + index.getUuid() + "]",
+                "the deleted index [" + index.name() + "] with uuid [" + uuid + "]",
                 "restore or purge that first");
     }
 

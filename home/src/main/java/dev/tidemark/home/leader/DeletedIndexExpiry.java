@@ -36,9 +36,9 @@ final class DeletedIndexExpiry {
         List<DeletedIndex> retainedIndexes = new ArrayList<>();
         boolean due = false;
         for (DeletedIndex deleted : catalog.deletedIndexes()) {
-            Origin origin =
-                    originsByUuid.getOrDefault(deleted.getUuid(), new Origin(nowNanos, deleted.elapsedMillis()));
-            origins.put(deleted.getUuid(), origin);
+            Origin origin = originsByUuid.getOrDefault(
+                    deleted.getQualifiedUuid(), new Origin(nowNanos, deleted.elapsedMillis()));
+            origins.put(deleted.getQualifiedUuid(), origin);
             long elapsedMillis = origin.elapsedMillis() + TimeUnit.NANOSECONDS.toMillis(nowNanos - origin.nanoTime());
             // While home awaits the exports of a lost history, one of them may need the index.
             boolean expired = elapsedMillis >= deleted.retentionMillis() && catalog.writeHold() == null;

@@ -297,6 +297,25 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void purgesAndRestoresEachOfTwoIndexesThatOneRecoveryHasCopied() {
+        for (String name : List.of("first", "second")) {
+            survivor = createEditor(survivor).createIndex(name, parseLayout("{}", 3));
+        }
+        home = createRecovery().mergeCatalogs().withDeletedIndexes(List.of());
+        for (String name : List.of("first", "second")) {
+            home = new DeletedIndexEditor(createEditor(home)).deleteIndex(name, 1);
+        }
+        List<String> uuids =
+                home.deletedIndexes().stream().map(home::getUniqueUuid).toList();
+
+        home = new DeletedIndexEditor(createEditor(home)).purgeIndex(uuids.getLast());
+        home = new DeletedIndexEditor(createEditor(home)).restoreIndex(uuids.getFirst(), null);
+
+        assertThat(home.findIndex("first")).isPresent();
+        assertThat(home.deletedIndexes()).isEmpty();
+    }
+
+    @Test
     void keepsAnIndexOfHomeThatHasTheIdOfALostOne() {
         survivor = createEditor(survivor).createIndex("lost", parseLayout("{}", 3));
         home = createEditor(home.withSeqNo(SHARED_SEQ_NO))

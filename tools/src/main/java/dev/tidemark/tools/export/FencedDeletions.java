@@ -55,7 +55,7 @@ record FencedDeletions(Catalog fenced, RegionHistory home, long sharedSeqNo) {
             long id = deleted.index().id();
             if (wasAtHome(id) && !fenced.collectStoredIndexIds().contains(id)) {
                 steps.add("the log node has purged index [" + deleted.index().name()
-                        + "]; repeat that with DELETE /_deleted_indices/" + deleted.getUuid());
+                        + "]; repeat that with DELETE /_deleted_indices/" + homeCatalog.getUniqueUuid(deleted));
             }
         }
         return steps;
