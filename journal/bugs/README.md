@@ -192,7 +192,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [122](122-put-mapping-releases-region.md) | fixed | promise | `PUT _mapping` during an outage switches a region that was never released. | `core_put_mapping_releases_manual_cutover` |
 | [123](123-lost-shard-affects-other-indexes.md) | fixed | promise | A lost shard fails other indexes' `_msearch` items, and keeps a deleted index searchable. | `core_lost_shard_affects_other_indexes` |
 | [124](124-local-rebuild-uses-the-wan-after-a-pause.md) | fixed | promise | A paused local rebuild fetches the rest over the WAN. | `core_local_rebuild_uses_wan_after_pause` `core_local_rebuild_uses_wan_after_pause --past-retention` |
-| [125](125-gateway-keeps-old-catalog.md) | fixed | wrong | A gateway that outlives its region's disks answers from the wrong index. | `operator_surviving_gateway_keeps_old_catalog` |
+| [125](125-gateway-keeps-old-catalog.md) | fixed | wrong | A gateway that outlives its region's disks answers from the wrong index. | `operator_surviving_gateway_keeps_old_catalog`, RegionViewTest |
 | [126](126-java-and-node-calls-refused.md) | fixed | promise | Three calls of the Java and Node clients fail. | `clients_java_and_node_calls_refused` |
 | [127](127-valid-searches-refused.md) | fixed | promise | Valid scrolls, `top_hits` and `collapse` get 400, and deeply nested patterns get 500. | `search_valid_requests_refused` |
 | [128](128-new-nodes-found-second-history.md) | fixed | loss | Three replacement log nodes found a second history, and old gateways save writes in it. | `operator_new_log_nodes_found_second_history` |
@@ -296,7 +296,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [227](227-load-omits-settings-of-rebuild.md) | fixed | wrong | With a backup from during a rebuild, `load` omits that rebuild's settings. | `operator_load_omits_settings_of_rebuild` |
 | [228](228-filter-path-and-explain-outlast-timeout.md) | fixed | stall | `filter_path` and `_explain` outlast their timeout and their client, and bulks fail meanwhile. | `stress_requests_outlast_timeout` `stress_filter_path_outlasts_timeout` |
 | [229](229-search-parsing-exhausts-heap.md) | fixed | crash | Parsing one search exhausts a gateway's heap. | `stress_search_parsing_exhausts_heap` |
-| [230](230-delete-by-query-ignores-new-field.md) | fixed | loss | Caused by the fix of 103: in a region that has not switched, `_delete_by_query` takes an acknowledged new field for absent. | `rebuild_delete_by_query_ignores_new_field` `rebuild_hidden_field_ends_added_field_check` |
+| [230](230-delete-by-query-ignores-new-field.md) | fixed | loss | Caused by the fix of 103: in a region that has not switched, `_delete_by_query` takes an acknowledged new field for absent. | `rebuild_delete_by_query_ignores_new_field` `rebuild_delete_by_query_ignores_new_field --in-place` `rebuild_hidden_field_ends_added_field_check` |
 | [231](231-unindexed-field-taken-for-absent.md) | fixed | loss | `ignore_unmapped`, and `exists` on a stored or nested field, take an unindexed field for absent. | `search_geo_query_ignores_unmapped_field` `search_rare_names_and_parameters_differ stored_field include_in_root` |
 | [232](232-later-rebuild-loses-rollback.md) | fixed | promise | A rebuild that starts during a cut loses a canary's rollback. | `rebuild_later_rebuild_loses_rollback` `rebuild_later_rebuild_loses_rollback --failed` `rebuild_later_rebuild_loses_rollback --automatic` |
 | [233](233-no-relay-shown-as-taking-over.md) | fixed | promise | With two dead relays and a lagging survivor, `cluster nodes` names no relay as taking over. | `operator_dead_relays_with_lagging_survivor` |
@@ -355,7 +355,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [282](282-late-delete-destroys-recreated-index.md) | fixed | loss | A delayed `DELETE /index` deletes the recreated index, and its restore omits the aliases. | CatalogChangeResendTest, HttpServerTest, DocumentStoreTest, DeletedIndexTest, RebuildIT |
 | [283](283-delete-by-query-follows-moved-alias.md) | fixed | loss | A gap in the fix of 259: `_delete_by_query` through a moved alias empties the wrong index. | none |
 | [284](284-delete-by-query-ignores-changed-analysis.md) | fixed | loss | A gap in the fix of 256: `_delete_by_query` deletes by the old analysis in a region that awaits its cutover. | none |
-| [285](285-update-consumes-external-version.md) | open | wrong | A counter update consumes the database's next version, so the sale's delete gets 409. Remaining: a document that 0.3.0 updated more than once without a version, or once and again after the upgrade, can still refuse the database's next versions with 409. | `upgrade_earlier_updates_block_versioned_delete`; fixed part: FeedReplayTest, WriteRulesTest |
+| [285](285-update-consumes-external-version.md) | open | wrong | A counter update consumes the database's next version, so the sale's delete gets 409. Remaining: a document that 0.3.0 updated without a version can still refuse the database's next versions with 409. | `upgrade_earlier_updates_block_versioned_delete`; fixed part: FeedReplayTest, WriteRulesTest |
 | [286](286-replay-revives-listing.md) | fixed | wrong | A replayed upsert or update outranks the versioned write or delete after it. | FeedReplayTest WriteRulesTest |
 | [287](287-write-before-load-revives-deleted-document.md) | fixed | loss | After a restore, one update before `load` revives a deleted document. | none |
 | [288](288-update-keeps-other-spelling.md) | open | wrong | An update with another spelling of a path keeps the old value. Remaining: an unmapped dotted key stays if its parent is cleared while already null beside another change, gets an array or an object of a script, or if either key is hidden. | none; fixed part: PartialUpdateTest |
@@ -411,7 +411,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [469](469-abandoned-log-begins-write-hold.md) | fixed | stall | One log node with an abandoned disk begins a write hold. | `homelog_newer_disk_after_rollback_loses_writes` |
 | [480](480-restore-resets-voting-sets.md) | fixed | stall | A restore with `--replace-topology` reset the voting sets of surviving regions. | BackupTest |
 | [500](500-spares-elect-second-leader.md) | fixed | stall | After a move of home, spare log nodes with older logs elect a second leader. | LogMembershipTest |
-| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes, which are lost. Remaining: it still does if its disks and `cluster.yaml` name no other region, or if it reaches only removed or rolled-back ones (two of them, from four regions on). | TopologyGossipTest; fixed part: `homelog_old_home_restored_after_move` |
+| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes, which are lost. Remaining: it still does if its disks and `cluster.yaml` name no other region, or if it reaches only removed or rolled-back ones (two of them, if its disks know four regions or more). | TopologyGossipTest; fixed part: `homelog_old_home_restored_after_move` |
 | [540](540-hidden-field-outlasts-first-cutover.md) | fixed | leak | A connected region returns a newly hidden field after another's cutover, or any region after the acknowledgement of the mapping. | `security_lagging_region_returns_hidden_field --cut`, RebuildTest, GatewayRoleTest |
 | [650](650-recover-skips-region-with-log-node.md) | fixed | loss | `recover` continues without a region that has a log node and the last writes. | `operator_recover_skips_region` |
 | [660](660-quantization-loses-neighbors.md) | fixed | wrong | Quantized vectors could miss almost every neighbor beside an outlier, in tight clusters, or for a short query. | VectorRecallTest |
@@ -620,11 +620,17 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [1421](1421-icu-string-range-ends-leader.md) | fixed | crash | An ICU set with a range of strings exhausts the leader's heap. | AnalysisComponentsTest |
 | [1422](1422-feed-compiles-schema-on-transport-thread.md) | fixed | stall | The change feed compiles a changed definition on the transport's thread, and the node counts as down. | ChangePollTest |
 | [1440](1440-load-drops-fields-beside-source.md) | fixed | loss | `load` silently drops the fields beside a row's `_source`, or deletes the id. | DocumentReaderTest |
+| [1441](1441-synonym-filter-requires-last-word.md) | fixed | promise | With the filter `synonym`, a stop word near the end of a text makes a word of its synonym required. | PhraseGraphTest |
+| [1442](1442-inner-knn-approximate-in-writes.md) | fixed | wrong | A write by query deletes a non-match if a `knn` is in the filter of another. | NeighborConsistencyTest |
+| [1443](1443-status-page-search-fails-on-string-index-flag.md) | fixed | promise | The status page's search fails if a text field has `"index": "false"`, or a caret in its name. | MonitoringIT |
+| [1444](1444-no-leader-alert-after-prometheus-restart.md) | fixed | promise | "Every write fails" fires beside a leader, if Prometheus starts while home's gateway is down. | MonitoringIT |
 | [1460](1460-load-merges-relisting-after-equal-delete.md) | fixed | wrong | `load` merges a sale into a relisted id whose delete had an equal external version. | RowMergeTest |
 | [1461](1461-load-drops-equal-increment.md) | fixed | loss | `load` drops an equal increment of a new counter, or one before a common versioned update, without naming it. | DocumentHistoryTest |
 | [1462](1462-load-drops-later-delete.md) | fixed | loss | `load` drops the old home's delete of an id that was a tombstone in the base. | RowMergeTest |
 | [1463](1463-load-deletes-relisting-after-rebuilt-setting.md) | fixed | loss | `load` deletes a relisting if rebuilds have set and reset `allow_recreate`. | CatalogRecoveryTest |
 | [1464](1464-late-hold-recovery-unindexes-document.md) | fixed | wrong | In a late write hold, `recover` copies a mapping that saved documents do not fit, and searches omit them. | ExportTargetTest |
+| [1465](1465-load-after-reseed-drops-announced-filter.md) | fixed | leak | After `reseed --before-load`, `load` exits with 0 although an applied `_source` filter is lost. | LogNodeExportTest |
+| [1466](1466-recover-accepts-newer-backup.md) | fixed | wrong | `recover` accepts a newer backup than the restored one, and a purged index returns. | BackupSelectionTest, ExportTargetTest |
 | [1480](1480-change-reverted-between-two-exports.md) | open | loss | A change that was reverted between two exports stays at home. Remaining: a cluster setting, and an index that was created and purged. | CatalogRecoveryTest; fixed part: CatalogRecoveryTest, ExportTargetTest |
 | [1481](1481-recover-exempts-home-that-has-moved.md) | fixed | loss | After a move of home, `recover` does not await the backup's home. | SurvivingHistoryTest |
 | [1482](1482-export-makes-old-tombstone-versioned.md) | fixed | wrong | After `export` and `load`, a tombstone of 0.3.0 refuses `_create` with 410. | LogNodeExportTest |
@@ -639,10 +645,25 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [1511](1511-new-index-on-hung-disk-stalls-region.md) | fixed | stall | A new index without replicas on a hung disk stalls every index of its region. | `readpoint_restore_beside_hung_disk_stalls_region --create` |
 | [1512](1512-second-hold-for-one-loss.md) | fixed | stall | A second write hold begins after `recover`, if an emptied region has served a lost position. | LostWriteDetectorTest |
 | [1520](1520-commits-take-whole-buffer-pool.md) | fixed | crash | At a start, each commit can keep twice the node's buffer pool on the heap. | OversizedBuffersTest |
-| [1521](1521-large-document-beside-large-requests.md) | open | crash | A document at the limit on tokens, beside a large bulk, exhausts a heap of 512 MB. Remaining: beside every other kind of request at its limit. | `stress_all_requests_at_limits`; fixed part: OversizedBuffersTest |
+| [1521](1521-large-document-beside-large-requests.md) | open | crash | A document at the limit on tokens, beside other large requests, exhausts a heap of 512 MB. Remaining: no node ends in the script, but one reached 476 MB; the compilation of synonyms is charged to no pool. | `stress_all_requests_at_limits`; fixed parts: OversizedBuffersTest, ShadowLeaderTest, HitRendererTest, LargeSearchBodyTest, FetchBudgetTest, TermTableTest, RequestBudgetTest |
 | [1522](1522-written-paths-outgrow-catalog.md) | fixed | crash | The written paths of many indexes can outgrow a Raft entry. | WrittenPathLimitTest |
 | [1523](1523-large-definitions-on-control-lane.md) | fixed | stall | Definitions and catalogs of megabytes use the lane of the heartbeats. | HomeSenderTest |
 | [1524](1524-failed-handler-leaves-request-open.md) | fixed | stall | A failure in the handler of a response leaves its request without an answer. | HomeSenderTest |
+| [1530](1530-load-drops-row-after-outdated-row.md) | fixed | loss | `load` drops a relisting if an outdated row lies between it and a null row of its version. | SourceConverterTest |
+| [1540](1540-concurrent-load-fails-on-recreated-index.md) | fixed | promise | Beside another load, the load of a recreated index fails, and the write hold stays. | ExportTargetTest |
+| [1550](1550-repeated-parameter-exhausts-heap.md) | fixed | crash | Caused by the fix of 880: two scripts with a repeated parameter exhaust the leader's heap. | `writes_repeated_parameter_ends_leaders` |
+| [1551](1551-update-reveals-hidden-structure.md) | fixed | leak | Caused by the fixes of 880 and 1290: an update tells a `write` key of a hidden key, and of the number of hidden elements. | `security_update_reveals_hidden_structure` |
+| [1552](1552-whitespace-removal-prevents-attribute-update.md) | fixed | promise | Caused by the fix of 1290: a `write` key's price change becomes a put. | `security_update_reveals_hidden_structure --whitespace` |
+| [1553](1553-restricted-update-stalls-writes.md) | fixed | stall | Caused by the fix of 1290: a `write` key's update with a long array stalls all writes. | `writes_restricted_update_stalls_writes` |
+| [1554](1554-assignment-and-equal-version-overwrite.md) | fixed | loss | Caused by the fixes of 880 and 285: an assignment erases a value, and an equal external version overwrites a confirmed write. | ScriptedUpdateTest, WriteRulesTest |
+| [1555](1555-replay-fails-beside-unrelated-dotted-key.md) | fixed | loss | The fix of 880 does not apply to a document with any dotted key. | `writes_replay_fails_beside_unrelated_dotted_key` |
+| [1570](1570-equal-delete-clears-lost-delete.md) | fixed | wrong | After `--allow-missing-deletes`, an `external_gte` delete with the backup's version lets a replay revive the listing. | LostDeleteTest |
+| [1571](1571-export-advises-deleting-restored-index.md) | fixed | promise | `export --data-dir` and `load` advise deleting an index that the new home has restored. | LogNodeExportTest |
+| [1572](1572-recover-names-region-without-export.md) | fixed | promise | `recover` names no step that works if only a gateway has served the lost writes. | RecoverCommandTest |
+| [1573](1573-recovered-indexes-share-uuid.md) | fixed | loss | The indexes that one recovery copies have the same uuid, so after their deletion a purge removes another index. | CatalogRecoveryTest |
+| [1630](1630-dotted-assignment-fails-in-replay.md) | fixed | wrong | Caused by the fix of 1554: a replayed assignment to a dotted key fails on its cleared parent. | `writes_replay_fails_on_dotted_key_of_cleared_parent` |
+| [1631](1631-assignment-reveals-hidden-elements.md) | fixed | leak | Caused by the fix of 880: an assignment tells a `write` key whether an array has hidden elements. | `security_assignment_reveals_hidden_elements` |
+| [1650](1650-intact-replica-reports-failure.md) | fixed | promise | Caused by the fix of 952: an intact replica reports a failure in order to be opened again. | RecoveryTest |
 
 ## Limits for which no fix is known
 
