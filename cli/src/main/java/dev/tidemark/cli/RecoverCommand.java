@@ -221,7 +221,8 @@ final class RecoverCommand implements Callable<Integer> {
             if (!allowsMissingWrites) {
                 throw new IllegalStateException("the regions " + regions.unknownRegions()
                         + " do not answer, and may hold the last writes;"
-                        + " reconnect them, or accept that loss with --allow-missing-writes");
+                        + " reconnect them, start or drain their stopped gateways, or accept that loss with"
+                        + " --allow-missing-writes");
             }
             getOutput().println("continuing without a report of the regions " + regions.unknownRegions());
         }

@@ -46,10 +46,11 @@ public final class GatewayWitness {
                 return;
             }
             if (point.seqNo() < previous.seqNo() || previous.conflictsWith(catalog.history(), point.seqNo())) {
-                throw ApiException.unavailable("gateway [" + context.node().name() + "] has served seq_no "
-                        + previous.seqNo() + ", which the read point " + point.seqNo() + " of region ["
-                        + context.node().region()
-                        + "] lacks; it answers once the region has caught up or is re-seeded");
+                throw ApiException.unavailable(
+                        "gateway [" + context.node().name() + "] has served seq_no "
+                                + previous.seqNo() + ", which the read point " + point.seqNo() + " of region ["
+                                + context.node().region()
+                                + "] lacks; it answers once the region has caught up or is re-seeded. If the other gateways answer, restart this one");
             }
             raisePosition(new ServedPosition(catalog.history(), point.seqNo()));
         };

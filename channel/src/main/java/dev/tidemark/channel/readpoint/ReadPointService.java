@@ -83,6 +83,9 @@ public final class ReadPointService implements RelayObserver {
 
     private boolean logEndsInHold;
 
+    /** Whether the register has held a point outside a write hold since the start. An emptied region's has not. */
+    private boolean hasHeldReadablePoint;
+
     /** Whether the log ends in a write hold, which no point of this region passes. */
     private boolean pointHeld;
 
@@ -224,7 +227,7 @@ public final class ReadPointService implements RelayObserver {
         context.endpoint().onMessage(GatewayReport.class, loop, (sender, report) -> {
             register.getUnprovenMerge()
                     .addServedPosition(sender, report.served().seqNo());
-            gatewayHistories.acceptPosition(sender.node(), report.served());
+            gatewayHistories.raisePosition(sender.node(), report.served());
         });
         context.endpoint().onMessage(PointProposal.class, loop, (sender, proposal) -> {
             proposer.addPeerProposal(sender.node(), proposal);
@@ -248,9 +251,21 @@ public final class ReadPointService implements RelayObserver {
                 .onRequest(
                         CatalogRequest.class,
                         loop,
-                        (_, request) -> CompletableFuture.completedFuture(store.findCatalog(request.seqNo())
-                                .orElseThrow(
-                                        () -> ApiException.unavailable("no catalog at seq_no " + request.seqNo()))));
+                        (sender, request) -> CompletableFuture.completedFuture(getCatalog(sender, request.seqNo())));
+    }
+
+    /** A gateway of release 0.4.0 sends no report, and reads documents at a point within a write hold once it has that point's catalog. */
+    private Catalog getCatalog(Address sender, long seqNo) {
+        Catalog catalog =
+                store.findCatalog(seqNo).orElseThrow(() -> ApiException.unavailable("no catalog at seq_no " + seqNo));
+        if (catalog.writeHold() != null
+                && sender.role() == Role.GATEWAY
+                && gatewayHistories.hasConflict()
+                && !gatewayHistories.hasReports(List.of(sender.node()))) {
+            throw ApiException.unavailable("the catalog at seq_no " + seqNo + " has a write hold, and gateway ["
+                    + sender.node() + "] has not shown that it enforces one");
+        }
+        return catalog;
     }
 
     private void maybeStartTimers() {
@@ -324,6 +339,7 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void proposeCandidate() {
+        observeRegisterPoint();
         if (!register.isRecovered()
                 || hasServedOtherHistory()
                 || awaitsServedPositions()
@@ -337,6 +353,27 @@ public final class ReadPointService implements RelayObserver {
             exchangedSinceProbe = true;
             runExchange(candidate);
         });
+    }
+
+    /** Once the region reads documents of this log's history, a gateway that reports another one stops only itself. */
+    private void observeRegisterPoint() {
+        RegisterState state = store.getPendingState();
+        long seqNo = state.tick().seqNo();
+        if (store.findCatalog(state.tick().catalogSeqNo())
+                .filter(catalog -> seqNo > 0 && catalog.writeHold() == null)
+                .isEmpty()) {
+            return;
+        }
+        hasHeldReadablePoint = true;
+        if (seqNo <= register.getSyncedTick().seqNo() && history.findEpochId(seqNo) == state.epochId()) {
+            gatewayHistories.advanceReadablePoint(seqNo);
+        }
+    }
+
+    /** Returns whether only an active gateway that has not reported may know what the region has served. */
+    private boolean lacksGatewayReports() {
+        return !hasHeldReadablePoint
+                && !gatewayHistories.hasReports(context.getTopology().listActiveNodes(region, Role.GATEWAY));
     }
 
     /** The recovery commands need a point within the write hold, at which no document is read. */
@@ -482,7 +519,8 @@ public final class ReadPointService implements RelayObserver {
                                 replicas.collectDiskUsages(),
                                 context.membership().getStoredSeqNo(),
                                 listHeldPositions(status),
-                                register.hasReachedMinReadSeqNo()),
+                                register.hasReachedMinReadSeqNo(),
+                                lacksGatewayReports()),
                         false,
                         HOME_TIMEOUT);
             }

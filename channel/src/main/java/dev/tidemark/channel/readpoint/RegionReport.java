@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedTopologySeqNo the position of the catalog whose topology the relay has synced; 0 from release 0.3.0
  * @param heldPositions the end of the relay's log, and the highest positions that it knows its region to have served; null from release 0.4.0
  * @param pointRecovered whether the relay's register has reached its bound after the last start; false from release 0.4.0
+ * @param lacksGatewayReports whether the relay knows no point outside a write hold, and an active gateway has not reported; false from release 0.4.0
  */
 public record RegionReport(
         RegionStatus status,
@@ -25,7 +26,8 @@ public record RegionReport(
         Map<String, DiskUsage> diskUsages,
         long storedTopologySeqNo,
         @Nullable List<History.Position> heldPositions,
-        boolean pointRecovered)
+        boolean pointRecovered,
+        boolean lacksGatewayReports)
         implements Request<Acknowledgement> {
     public RegionReport {
         // Reports of release 0.3.0 lack these components.
@@ -34,7 +36,7 @@ public record RegionReport(
     }
 
     public RegionReport(RegionStatus status, long searchDelayMicros) {
-        this(status, searchDelayMicros, List.of(), Map.of(), 0, null, false);
+        this(status, searchDelayMicros, List.of(), Map.of(), 0, null, false, false);
     }
 
     public RegionReport(RegionStatus status) {

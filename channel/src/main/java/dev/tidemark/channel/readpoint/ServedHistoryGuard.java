@@ -29,6 +29,7 @@ final class ServedHistoryGuard {
     private List<String> loggedMissingNodes = List.of();
     private History history = History.EMPTY;
     private long headSeqNo;
+    private long readableSeqNo;
 
     ServedHistoryGuard(EventLoop loop, String roleName) {
         this.loop = loop;
@@ -51,6 +52,20 @@ final class ServedHistoryGuard {
         positionsByNode.put(node, position);
         comparePosition(node, position);
         return !conflictingNodes.contains(node) && !position.supersedes(headSeqNo);
+    }
+
+    /** As {@link #acceptPosition}, for a node that forgets its position when it restarts. */
+    void raisePosition(String node, ServedPosition position) {
+        ServedPosition previous = positionsByNode.getOrDefault(node, ServedPosition.NONE);
+        acceptPosition(node, position.seqNo() >= previous.seqNo() ? position : previous);
+    }
+
+    /** Takes a point of this log at which the region reads documents. A position that it contradicts is no longer a conflict. */
+    void advanceReadablePoint(long seqNo) {
+        if (seqNo > readableSeqNo) {
+            readableSeqNo = seqNo;
+            conflictingNodes.removeIf(node -> isOverridden(positionsByNode.getOrDefault(node, ServedPosition.NONE)));
+        }
     }
 
     /** Forgets the nodes that are both stopped and drained or removed. A restored topology may lack one that still runs. */
@@ -87,12 +102,17 @@ final class ServedHistoryGuard {
 
     List<History.Position> listServedPositions() {
         return positionsByNode.values().stream()
+                .filter(served -> !isOverridden(served))
                 .map(served -> served.history().findPosition(served.seqNo()))
                 .toList();
     }
 
+    private boolean isOverridden(ServedPosition position) {
+        return position.conflictsWith(history, readableSeqNo);
+    }
+
     private void comparePosition(String node, ServedPosition position) {
-        if (!position.conflictsWith(history, headSeqNo)) {
+        if (!position.conflictsWith(history, headSeqNo) || isOverridden(position)) {
             conflictingNodes.remove(node);
         } else if (conflictingNodes.add(node)) {
             LOG.error(

@@ -9,6 +9,8 @@ import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.simulator.SimulatedDisk;
@@ -128,6 +130,71 @@ class ServedHistoryTest {
         assertThat(region.views.values()).allMatch(view -> view.point().equals(tickBeforeHold));
         assertThat(region.heldPositions)
                 .contains(new History.Position(SimulatedRegion.createTick(20).seqNo(), 7));
+    }
+
+    @Test
+    void keepsServingIfAGatewayReportsTheLostHistoryAfterTheRegionHasServedTheNewOne() {
+        loseEveryDiskBesideAGateway();
+        region.network.setPartition((from, _) -> from.equals("gateway-1"));
+        region.simulation.runFor(Duration.ofSeconds(10));
+        region.network.setPartition((_, _) -> false);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        long committedSeqNo = region.getCommittedTick().seqNo();
+        region.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(region.views.values())
+                .isNotEmpty()
+                .allMatch(view -> view.point().seqNo() > committedSeqNo);
+        assertThat(region.reportedStatuses.getLast().link().needsReseed()).isFalse();
+        assertThat(region.heldPositions).noneMatch(position -> position.epochId() == 7);
+    }
+
+    @Test
+    void keepsTheConflictOfAGatewayThatRestarts() {
+        loseEveryDiskBesideAGateway();
+        region.simulation.runFor(Duration.ofSeconds(5));
+        region.network.getProcess("gateway-1").kill();
+        region.startWitness("gateway-1", Tick.ZERO);
+        region.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(region.views.values()).allMatch(view -> view.point().equals(Tick.ZERO));
+        assertThat(region.reportedStatuses.getLast().link().needsReseed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsASilentGatewayOnlyIfTheRelaysKnowNoPointOutsideAWriteHold(boolean hasHold) {
+        region.catalog = region.catalog.withWriteHold(hasHold ? WriteHold.WITHOUT_BACKUP : null);
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.startWitness("gateway-1", Tick.ZERO);
+        region.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(region.lacksGatewayReports).isEqualTo(hasHold);
+
+        region.startWitness("gateway-2", Tick.ZERO);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(region.lacksGatewayReports).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesTheCatalogOfAWriteHoldOnlyToAGatewayThatReportsDuringAConflict(boolean sendsReports) {
+        loseEveryDiskBesideAGateway();
+        Catalog held =
+                region.catalog.withSeqNo(region.getCommittedTick().seqNo() + 1).withWriteHold(WriteHold.WITHOUT_BACKUP);
+        region.writing = false;
+        var context = region.network.startRole("gateway-2", Role.GATEWAY, Settings.DEFAULTS);
+        if (sendsReports) {
+            GatewayWitness.start(context);
+        }
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.observersByRelay.values().forEach(relay -> relay.onCatalog(held));
+        region.simulation.runFor(Duration.ofSeconds(1));
+
+        var catalog = new CatalogCache(context).fetchCatalog(held.seqNo());
+        region.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(catalog).isDone();
+        assertThat(catalog.isCompletedExceptionally()).isEqualTo(!sendsReports);
     }
 
     /** The gateway reaches the new relays only after a second, as if its connections were in their backoff. */

@@ -68,6 +68,7 @@ final class SimulatedRegion {
     final Set<String> failedDiskNodes = new HashSet<>();
     List<String> reportedDownNodes = List.of();
     List<History.Position> heldPositions = List.of();
+    boolean lacksGatewayReports;
     final Map<String, SimulatedDisk> indexDisks = new TreeMap<>();
 
     /** The catalogs after the first, which differ only in the topology. */
@@ -242,6 +243,7 @@ final class SimulatedRegion {
                     }
                     reportedDownNodes = report.downNodes();
                     heldPositions = report.heldPositions();
+                    lacksGatewayReports = report.lacksGatewayReports();
                 }
                 if (connected
                         && admitsRelays

@@ -4,6 +4,7 @@ import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Topology;
@@ -118,7 +119,8 @@ final class RegionEvidence {
                     409,
                     "write_hold_unknown_region_exception",
                     "home still holds writes: the regions " + unknownRegions + " have not reported, and may hold later"
-                            + " writes. Reconnect them and repeat the command, or accept that loss with --allow-missing-writes");
+                            + " writes. Reconnect them, start or drain their stopped gateways, and repeat the command, or"
+                            + " accept that loss with --allow-missing-writes");
         }
     }
 
@@ -146,7 +148,7 @@ final class RegionEvidence {
         boolean awaitsFirstReports = loop.getNanoTime() - firstReportsDeadlineNanos < 0;
         TreeSet<String> regions = new TreeSet<>();
         collectVotingRelays(coverage).forEach((region, relays) -> {
-            if (awaitsFirstReports || !hasReported(region, relays)) {
+            if (awaitsFirstReports || !hasReported(region, relays) || awaitsGatewayReports(region)) {
                 regions.add(region);
             }
         });
@@ -198,6 +200,17 @@ final class RegionEvidence {
         return statuses.stream().anyMatch(guard::followsThisHistory)
                 || (statuses.size() > relays.size() / 2
                         && statuses.stream().anyMatch(status -> status.link().needsReseed()));
+    }
+
+    /** Beside emptied relays, a paused gateway may be the only witness of a lost write. One of release 0.4.0 never reports. */
+    private boolean awaitsGatewayReports(String region) {
+        Catalog catalog = proposer.getCatalog();
+        History history = catalog.history();
+        return catalog.supports(ClusterVersion.V0_5)
+                && history.findPossibleRestoreSeqNo(proposer.getAppendedSeqNo()) > history.reseedSeqNo()
+                && reportsByRelay.values().stream()
+                        .filter(report -> report.status().region().equals(region))
+                        .allMatch(RegionReport::lacksGatewayReports);
     }
 
     /** Omits the positions that a re-seed has superseded. */

@@ -78,7 +78,8 @@ class DowntimeTrackerTest {
             for (String relay : relays) {
                 RegionStatus status =
                         new RegionStatus("eu", relay, Tick.ZERO, 0L, Map.of(), link, Map.of(), unavailableNodes);
-                tracker.addReport(new RegionReport(status, 0, downNodes, Map.of(), 0, null, false), TOPOLOGY, nowNanos);
+                tracker.addReport(
+                        new RegionReport(status, 0, downNodes, Map.of(), 0, null, false, false), TOPOLOGY, nowNanos);
             }
         }
     }

@@ -138,7 +138,7 @@ class LostWriteDetectorTest {
         RegionStatus status = new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
         List<History.Position> positions =
                 List.of(home.getApplied().catalog().history().findPosition(seqNo), served);
-        home.call(new RegionReport(status, 0, List.of(), Map.of(), 0, positions, false));
+        home.call(new RegionReport(status, 0, List.of(), Map.of(), 0, positions, false, false));
     }
 
     private void startAfterRollback() {

@@ -8,6 +8,7 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CompletedRecovery;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.record.Tick;
@@ -34,6 +35,7 @@ class RegionEvidenceTest {
     private History lostHistory = History.EMPTY;
     private long backupSeqNo;
     private long servedSeqNo;
+    private boolean lacksGatewayReports;
 
     @BeforeEach
     void restoreHome() {
@@ -54,6 +56,21 @@ class RegionEvidenceTest {
         assertUnknown("[eu]", () -> completeHold(NO_EXPORT));
         reportFollower("eu-1");
 
+        assertThat(completeHold(NO_EXPORT)).isNull();
+    }
+
+    @Test
+    void keepsTheHoldWhileEveryRelayOfARegionLacksAGatewaysReport() {
+        home.epochCause = EpochCause.POSSIBLE_ROLLBACK;
+        home.changeLeader();
+        home.simulation.runFor(Duration.ofSeconds(5));
+        reportFollower("eu-1");
+        lacksGatewayReports = true;
+        reportFollower("us-1");
+        assertUnknown("[us]", () -> completeHold(NO_EXPORT));
+
+        lacksGatewayReports = false;
+        reportFollower("us-2");
         assertThat(completeHold(NO_EXPORT)).isNull();
     }
 
@@ -224,7 +241,7 @@ class RegionEvidenceTest {
         String region = relay.substring(0, relay.indexOf('-'));
         var status =
                 new RegionStatus(region, relay, new Tick(servedSeqNo, 0, 0), null, Map.of(), link, Map.of(), List.of());
-        home.call(new RegionReport(status, 0, List.of(), Map.of(), 0, List.of(logEnd), false));
+        home.call(new RegionReport(status, 0, List.of(), Map.of(), 0, List.of(logEnd), false, lacksGatewayReports));
     }
 
     private static void assertUnknown(String regions, Runnable change) {
