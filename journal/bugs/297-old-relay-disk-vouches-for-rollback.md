@@ -42,11 +42,13 @@ Points within a write hold are exempt, because they answer no read of documents,
 **Tests.** `models/gateway_witness.pml`; `ServedHistoryTest.takesAnotherHistoryOnlyWithAReseedIfAGatewayHasServedTheLostOne` and `publishesOnlyPointsWithinAWriteHoldIfAGatewayHasServedTheLostHistory`;
 `RegionViewTest.refusesAnotherHistoryBelowAndAboveItsLastPointUntilAReseed`; `readpoint_gateway_follows_restored_history` and `operator_surviving_gateway_keeps_old_catalog`.
 
-**Cost.** A cluster that is emptied on purpose beside a running gateway needs a re-seed, or a restart of that gateway. If home's gateways survive it and have served a write that no region has, `recover` needs the operator to accept that loss.
+**Cost.** A cluster that is emptied on purpose beside a running gateway needs a re-seed. If home's gateways survive it and have served a write that no region has, `recover` needs the operator to accept that loss.
 
 **Mistakes on the way,** both found on real processes.
 - The first version reported no mismatch during the hold. Home then refused the re-seed.
 - The second began a new hold after a successful `recover`: [1512](1512-second-hold-for-one-loss.md).
+
+A tester then found three more: [1560](1560-paused-gateway-is-no-witness.md), [1561](1561-gateway-restart-erases-reported-loss.md) and [1562](1562-old-gateway-reads-within-hold.md).
 
 ## What remains: every copy of the point is lost
 
@@ -57,5 +59,6 @@ messages that exist afterwards are equal. Execution 1 has one lost disk, which m
 
 Likewise, a region whose every disk is empty, and whose gateways have restarted, equals a new one. `ServedHistoryTest.followsAnotherHistoryWithoutAReseedOnceEveryDiskIsLost` is the expected failure.
 To the other gateways, one that is paused or cut off equals one that is dead (`NO_LIMIT` in the model). Waiting for it without a limit would stop a region after a power loss with one dead gateway.
+So only the end of a write hold waits for it, at cluster version 0.5. A gateway of 0.4.0 is no witness, and a report is lost if the gateway and the relays all restart.
 
-**Second reading** of the argument that no fix is possible, by an independent model. Holds if every gateway has restarted.
+**Second reading** of the argument that no fix is possible, by an independent model. Holds if every gateway has restarted before it could report.

@@ -2,8 +2,11 @@
 
 Every node is upgraded, except the gateway us-east-5. It and the upgraded gateway us-east-4 show a delete, and survive a
 restore on empty machines. Expected: neither shows the document during the hold. With --control, us-east-5 is upgraded too.
+With --no-witness, neither gateway is upgraded, which still fails.
 It needs TIDEMARK_PREVIOUS_HOME (0.4.0).
 """
+
+import sys
 
 from harness import CLI, IS_CONTROL, run_reproduction, send_request, wait_until
 from operator_recovery_support import restore_on_empty_machines
@@ -23,6 +26,7 @@ from storage_support import build_up_options
 from upgrade_mixed_support import MixedCluster
 
 GATEWAYS = ["us-east-4", "us-east-5"]
+UPGRADED_GATEWAYS = GATEWAYS if IS_CONTROL else [] if "--no-witness" in sys.argv else GATEWAYS[:1]
 
 
 def reproduce() -> list[str]:
@@ -30,7 +34,7 @@ def reproduce() -> list[str]:
         for node in GATEWAYS:
             cluster.run_local("add", node, "--region", "us-east", "--roles", "gateway")
             run_membership_command(cluster, "add", node)
-        upgraded_nodes = LOG_NODES + (GATEWAYS if IS_CONTROL else GATEWAYS[:1])
+        upgraded_nodes = LOG_NODES + UPGRADED_GATEWAYS
         run_parallel(lambda node: cluster.upgrade_node(node, awaits_green=False), upgraded_nodes)
         cluster.require_green(GATEWAYS[0])
         home_url = cluster.get_url()
@@ -49,9 +53,9 @@ def reproduce() -> list[str]:
         cluster.cli = CLI
         kill_nodes(cluster, LOG_NODES)
         restore_on_empty_machines(cluster, backup_directory)
-        if not wait_for_mismatch(home_url, "us-east", 60):
+        if UPGRADED_GATEWAYS and not wait_for_mismatch(home_url, "us-east", 60):
             raise RuntimeError("home has no report of a mismatch after 60 s")
-        is_visible = wait_until(lambda: 200 in read_statuses(), 15)
+        is_visible = wait_until(lambda: 200 in read_statuses(), 30)
         log_step(f"{GATEWAYS} answer {read_statuses()}")
         return ["a gateway shows the deleted document again during the hold"] if is_visible else []
 
