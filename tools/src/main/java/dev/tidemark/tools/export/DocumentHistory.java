@@ -102,7 +102,7 @@ final class DocumentHistory {
         }
     }
 
-    /** Returns null if {@code loaded} came from another row, as of a shorter export. It then counts as a change at home. */
+    /** Returns null if {@code loaded} may have come from another row, as of a shorter export, or from an unknown state. It then counts as a change at home. */
     private @Nullable RowMerge findEarlierMerge(Put loaded) {
         if (!(row instanceof Put rowPut)
                 || loaded.version() < row.version()
@@ -113,7 +113,9 @@ final class DocumentHistory {
         if (planned.write() != null && RowMerge.hasSameSource(planned.write(), loaded)) {
             return new RowMerge(null, planned.conflict());
         }
-        return RowMerge.hasSameSource(rowPut, loaded) ? RowMerge.NONE : null;
+        // A higher version is that of a merge, whose conflicts only a complete replay gives.
+        boolean hasNoConflict = loaded.version() == row.version() || (hasBase && hasEveryWrite);
+        return hasNoConflict && RowMerge.hasSameSource(rowPut, loaded) ? RowMerge.NONE : null;
     }
 
     /** Returns what the row still needs. The log must have been read through the position of {@code stored}, which is home's document. */

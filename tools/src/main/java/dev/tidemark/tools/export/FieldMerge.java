@@ -20,12 +20,18 @@ final class FieldMerge {
     private final List<String> mergedPaths = new ArrayList<>();
     private final List<String> conflictingPaths = new ArrayList<>();
     private final List<String> equalNumberPaths = new ArrayList<>();
+    private final List<String> homeOnlyPaths = new ArrayList<>();
 
     /** {@code homePaths} has every field that a write has changed on the way to {@code homeSource}, also one that has its old value again. */
     FieldMerge(byte[] baseSource, byte[] rowSource, byte[] homeSource, Set<String> homePaths) {
         this.homePaths = homePaths;
         source = parseSource(homeSource);
-        mergeMembers("", parseSource(baseSource), parseSource(rowSource), source);
+        ObjectNode row = parseSource(rowSource);
+        mergeMembers("", parseSource(baseSource), row, source);
+        Set<String> differingPaths = new LinkedHashSet<>();
+        addChangedPaths("", row, source, differingPaths);
+        Set<String> conflicts = Set.copyOf(conflictingPaths);
+        differingPaths.stream().filter(path -> !containsPath(conflicts, path)).forEach(homeOnlyPaths::add);
     }
 
     static ObjectNode parseSource(byte[] source) {
@@ -50,6 +56,11 @@ final class FieldMerge {
     /** Returns the fields that both sides have changed to the same number, as two increments do. */
     List<String> getEqualNumberPaths() {
         return equalNumberPaths;
+    }
+
+    /** Returns the fields that have the base's value in the row, and another at home. */
+    List<String> getHomeOnlyPaths() {
+        return homeOnlyPaths;
     }
 
     private void mergeMembers(String prefix, JsonNode base, JsonNode row, ObjectNode home) {

@@ -86,22 +86,27 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
         long rowExternal = row.externalVersion().value();
         long currentExternal = current.externalVersion().value();
         boolean bothAreVersioned = rowExternal > baseExternal && currentExternal > baseExternal;
+        FieldMerge fields = new FieldMerge(base.source(), row.source(), current.source(), home.paths());
         // The later write may have replaced the whole source or only some fields, and no state tells which.
         if (bothAreVersioned && rowExternal != currentExternal) {
             return rowExternal < currentExternal && hasSameSource(row, current)
-                    ? NONE
+                    ? new RowMerge(null, describeEqualNumbers(fields, row, current, home))
                     : ofConflict("has the external version " + rowExternal + " in this row, and " + currentExternal
                             + " at home");
         }
         if (mayBeRecreated && !hasSameSource(row, current)) {
             return ofConflict("was written by both homes, and may have been deleted and created again by one of them");
         }
-        FieldMerge fields = new FieldMerge(base.source(), row.source(), current.source(), home.paths());
         List<String> conflicts = new ArrayList<>();
         if (!fields.getConflictingPaths().isEmpty()) {
             conflicts.add("has other values of " + fields.getConflictingPaths() + " at home");
         }
         Optional.ofNullable(describeEqualNumbers(fields, row, current, home)).ifPresent(conflicts::add);
+        // The row has no history, so only a single write proves that it has not changed a field back.
+        if (row.version() - base.version() > 1 && !fields.getHomeOnlyPaths().isEmpty()) {
+            conflicts.add("has other values of " + fields.getHomeOnlyPaths()
+                    + " at home, which the row's writes may have changed and changed back");
+        }
         boolean hasChanges = !fields.getMergedPaths().isEmpty();
         if (hasChanges && !home.isComplete()) {
             conflicts.add(
@@ -113,11 +118,11 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
                 conflicts.isEmpty() ? null : String.join(", and ", conflicts));
     }
 
-    /** Returns null if there are none, except those that a feed has set in both homes, with one external version. */
+    /** Returns null if there are none, except those that a feed has set in both homes, at home with the row's external version or a later one. */
     private static @Nullable String describeEqualNumbers(FieldMerge fields, Put row, Put current, HomeChanges home) {
         boolean hasSameFeed = home.isComplete()
                 && row.externalVersion().origin() == Origin.LAST_WRITE
-                && row.externalVersion().value() == current.externalVersion().value();
+                && row.externalVersion().value() <= current.externalVersion().value();
         List<String> paths = fields.getEqualNumberPaths().stream()
                 .filter(path -> !hasSameFeed || FieldMerge.containsPath(home.unversionedPaths(), path))
                 .toList();

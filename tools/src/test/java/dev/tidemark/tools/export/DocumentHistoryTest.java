@@ -131,6 +131,47 @@ class DocumentHistoryTest {
     }
 
     @Test
+    void namesAnEqualIncrementBeforeDifferentExternalVersions() {
+        byte[] source = "{\"status\":\"open\",\"views\":1,\"price\":3}".getBytes(UTF_8);
+        Put row = new Put(FORK_SEQ_NO + 11, 1, "a", 11, source);
+        Put later = new Put(FORK_SEQ_NO + 12, 1, "a", 12, source);
+
+        assertThat(mergeRow(row, later)).isEqualTo(RowMerge.NONE);
+        assertThat(mergeRow(row, VIEWED, later).conflict()).contains("numbers in [views]");
+    }
+
+    @Test
+    void namesAFieldThatTheOldHomeMayHaveChangedBack() {
+        RowMerge merge = mergeRow(createPut(3, "{'status':'open','views':0}"), SOLD);
+
+        assertThat(merge.write()).isNull();
+        assertThat(merge.conflict()).contains("[status]", "changed back");
+    }
+
+    @Test
+    void mergesTheOtherFieldsOfARowWithSeveralWrites() {
+        Put row = createPut(3, "{'status':'sold','views':0}");
+        RowMerge first = mergeRow(row, VIEWED);
+
+        assertThat(decodeSource(first.write())).isEqualTo("{'status':'sold','views':1}");
+        assertThat(first.conflict()).contains("[views]", "changed back");
+        assertThat(mergeRow(row, VIEWED, markAsLoaded(first.write(), 4)))
+                .isEqualTo(new RowMerge(null, first.conflict()));
+    }
+
+    @Test
+    void namesEqualNumbersAgainIfTheLogLacksTheWriteBeforeAMerge() {
+        Put row = createPut(3, "{'status':'sold','views':1}");
+        DocumentHistory merged = new DocumentHistory(row, BASE, FORK_SEQ_NO, FORK_SEQ_NO, true);
+        merged.addGap(FORK_SEQ_NO, FORK_SEQ_NO + 2);
+        DocumentHistory saved = new DocumentHistory(row, BASE, FORK_SEQ_NO, FORK_SEQ_NO, true);
+        saved.addGap(FORK_SEQ_NO, FORK_SEQ_NO + 2);
+
+        assertThat(replayWrites(merged, markAsLoaded(row, 4)).conflict()).contains("[views]", "lacks an increment");
+        assertThat(replayWrites(saved, markAsLoaded(row, 3))).isEqualTo(RowMerge.NONE);
+    }
+
+    @Test
     void countsTheRowOfAnotherExportAsAChangeAtHome() {
         Put reserved = createPut(2, "{'status':'reserved','views':0}");
 
