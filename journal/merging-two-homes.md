@@ -8,22 +8,21 @@
 | --- | --- |
 | What did both homes last have? | The backup's document, or its row in the export that `recover` has loaded (`MergeBase`), with the log's records up to the fork. Without a backup, the log alone, if it has the document's last put. |
 | Which fields has home changed? | Those that differ between any two consecutive states after the fork. |
-| Has a load already written this row? | It has if a put with the mark `fromLoad` is the row, or the merge that the row gave at that point. Nothing is written then, and the conflicts of that merge are named again. |
+| Has a load already written this row? | It has if a put with the mark `fromLoad` is the row, or the merge that the row gave at that point. Nothing is written then, and the conflicts of that merge are named again. If the replay cannot reproduce that merge, its put counts as a client's. |
 
 | the row and home's document | result (`RowMerge`) |
 | --- | --- |
 | The row is the base, or older. | Nothing; it is no error. |
 | They changed different fields. | Merged. Objects merge by member, and an array is one value. |
 | Both changed a field, and the values differ. | The other fields are merged, and this one is named. |
-| They changed one field to the same number. | Named, because two increments look like this. Home answers such a row as a no-op, so the no-op's position counts too. It is no conflict if both have one external version, and only versioned writes changed it at home. |
-| They have different new external versions. | Named, and nothing is merged: a versioned put supersedes the other's fields, and a versioned update does not. |
+| They changed one field to the same number. | Named, because two increments look like this. Home answers such a row as a no-op, so the no-op's position counts too. It is no conflict if home has the row's external version or a later one, and only versioned writes changed it at home. |
+| Only home's value of a field differs from the base, and the row's version is two or more above the base's. | The other fields are merged, and this one is named: the row has no history, so the old home may have changed it and changed it back ([1600](bugs/1600-load-drops-reverting-write.md)). |
+| They have different new external versions. | Named, and nothing is merged: a versioned put supersedes the other's fields, and a versioned update does not. If the sources are equal and home's version is higher, only the equal numbers are named. |
 | Home has deleted it and created it again, or with `allow_recreate` the row's versions leave room for that. | Named ([1342](bugs/1342-load-merges-into-relisted-id.md)). |
 | Both created the id. | Named. Of equal sources, only the numbers are. |
 | One is a delete. | The delete wins without `allow_recreate`. Otherwise it is named. |
 | The log has a gap after the fork, and the versions show that it hides a write. | Named, and nothing is merged. |
 | The base is unknown. | Named, and nothing is merged. |
-
-The row has no history, so a field that the old home changed and changed back counts as unchanged, and keeps home's value.
 
 **Cost.** Each 64 MB of such rows reads home's log from the fork, or from the backup, or without one from its start. After the log's retention, a document that home has written twice is named. A row is always a put, never an attribute update. Before cluster version 0.5 no put has the mark, so a repeated load takes its own writes for a client's, and names what it would otherwise skip.
 
