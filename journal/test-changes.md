@@ -1072,3 +1072,23 @@ A reader who wrote none of these changes read them, and ran nothing.
 - **1310: a probe has no maximum duration.** A low job is refused for 10 s while searches queue. In the probe, its client limits it to a rate that the regions can apply. The limit grows to twice that rate, so the job stays under 70% of it, and each update extends the probe. Delayed searches are then ignored until the job ends, although `docs/writes.md` says 15 s.
 - **1310: a probe raises the limit in one step,** to a capacity estimate that decays by only 2.5% a second. If searches have meanwhile taken most of the CPU, only the overall limit bounds the first second's backlog, which could exceed 3 s. No test asserts the lag during a probe's start: one resets `maxLagMs` after it, and the other ignores lag.
 - **952: a replica with a skipped commit still counts as the awaited second copy.** It holds the point and reports a backfill that never starts, so `awaitsSecondCopy` blocks its peer's later ticks. Every index stays at the old point until a tick after the cutover or deletion is eligible. The region is already stale then. `opensALaterCommitOnceThePointHasItsDefinition` sets the point directly, so it does not cover this.
+
+## The merge by home's log, the gateway as a witness, and restricted updates
+
+The changes after `876471e9`. An independent model reader judged each, by reading.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `BackupIT.recoversTheWritesAfterABackupInOneCommand` | A repeated load no longer names rows that it saved and a client then overwrote. It has one more row, and must name three true conflicts. | As strict: the comparison of all sources remains. |
+| `RowMergeTest` | Five cases moved to `DocumentHistoryTest`. | As strict |
+| `ExportTargetTest` (876471e9) | One assertion on final deletes. | As strict as before, but it checked only getters. `LogNodeExportTest` now checks the merger's argument. |
+| `RelayTreeTest`, `MembershipTest`, `TransportTlsTest`, `restore_fence.pml` | Expected failures assert their fixes. | As strict |
+| `CatalogRecoveryTest.repeatsTheRemovalOfANode` | It calls `repeatRevocations` itself. | Narrower: only a script covers the leader's call. |
+| `second_home.pml` | A stale answer adds to a count. | As strict, but its new configuration holds by construction. |
+| `RegionViewTest`, `CandidateSelectorTest` | Fixtures that demanded the answers of 297 and 1510. | As strict. No case has a later catalog that still holds the generation. |
+| `operator_surviving_gateway_keeps_old_catalog` | It re-seeds before it creates the indexes again. | Stricter for 297, but only `RegionViewTest` now tests 125. |
+| `SlowNodeTest`, `unproven_merge.pml`, `UpdateShortcutTest` | More cases, or narrower exceptions. | Stricter |
+| `WriteLeaseTest.needsNoRenewalForACounterOrAfterItsOwnDelete` | It had demanded that an abandoned delete erase a later increment, which is 1010. | Weaker: it has lost its contended delete. |
+| `writes_unversioned_replay_keeps_outdated_content --partial-point` | It accepts a 400 in the first pass. | Weaker: it accepts a listing that never becomes `sold`. |
+
+Of 19 defects that a reader planted in the merge, its unit tests caught 10. They missed, among others, an unconditional write of a merged row, a 409 that is not retried, and an ignored gap in the log.

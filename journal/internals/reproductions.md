@@ -43,7 +43,7 @@ Scripts that judge lag or need a write rate need cores of their own. End a scrip
 | `five_region_slow_campaign.py` | The same with slow CPUs, slow disks and kills, while the links to home lose 0.1 or 1% of their packets |
 | `history_recorder.py`, `history_checker.py` | Record clients under random faults, and check the record against the promises |
 | `partition_campaign.py` | The same clients under random cuts between any two nodes |
-| `feed_campaign.py`, `feed_campaign_consumer_kills.py` | Consumers of the change feed under faults, compared with a search at the same watermark |
+| `operator_recovery_campaign.py SEED PROCEDURES` | Random writes and catalog changes before each of the listed recoveries, compared with a model. [Results](../catalog-recovery.md#runs-against-a-model) |
 | `library_power_loss_campaign.py SEED SECONDS` | Random power losses under writes, on loop volumes |
 | `logfaults_file_error_campaign.py [SEED]` | I/O errors at each kind of file operation on the log nodes |
 | `core_*_campaign.py` | Checked runs with catalog changes, large segments or large sources |
