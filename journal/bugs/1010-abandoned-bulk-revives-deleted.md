@@ -29,7 +29,7 @@ Otherwise the request waits for a renewal, until `write.queue_timeout`. A shared
 the closes of its connections. `models/write_resend.pml` checks the rules under `LEASES`, with one overtaking delete or write.
 
 **What remains.** An abandoned write can replace a later one for about 100 ms only if its request had already waited for an earlier write to one of its ids, from any client, and the gateway had renewed the lease after that one.
-The same holds if an earlier request of its gateway has written the document after that later write, and so hides it. Deletes have a wait of their own, so a counter does not use it up. A wait for every write starves the request: each renewal is a round trip old, so a document that changes once per round trip always has a later write ([1360](1360-distant-bulk-starves-beside-deletes.md)).
+Deletes have a wait of their own, so a counter does not use it up. A wait for every write starves the request: each renewal is a round trip old, so a document that changes once per round trip always has a later write ([1360](1360-distant-bulk-starves-beside-deletes.md)).
 Reserving the document instead makes its counter wait for a round trip to the other gateway.
 
 **Rejected.**

@@ -220,7 +220,9 @@ def run_round(cluster: StressCluster, requests: dict[str, Request]) -> list[str]
             response = send_limit_request(url, requests[name])
             status_counts[response.status] += 1
             # A page exceeds this limit once it includes the documents of the large bulk.
-            exceeds_fetch_limit = response.status == 400 and "[search.max_fetch_bytes]" in response.body
+            exceeds_fetch_limit = (
+                name in ("page", "scroll") and response.status == 400 and "[search.max_fetch_bytes]" in response.body
+            )
             if response.status not in {200, 201} | REFUSAL_STATUSES and not exceeds_fetch_limit:
                 errors[name] = describe_response(response)
             time.sleep(random.uniform(0.5, 1.5))

@@ -28,8 +28,11 @@ record LeaseRules(long gracePeriodNanos, WriteTimeline timeline) {
         OvertakingWrites overtaking = deleted ? request.getOvertakingDeletes() : request.getOvertakingChanges();
         // Recorded for every operation, whose own record would hide this one from the later operations.
         // A delete also counts if a short pause of the gateway has hidden the request's true arrival.
-        if (!hasOwnRecord && (deleted || mayHaveBeenSentLater(current.seqNo(), request))) {
-            overtaking.recordWrite(current.seqNo());
+        // Neither consecutive writes through two gateways nor concurrent writes in the order of one gateway need to
+        // wait.
+        long laterSeqNo = deleted ? current.seqNo() : timeline.findPossiblyLaterWrite(current.seqNo(), request.getId());
+        if (!hasOwnRecord && (deleted || laterSeqNo > request.getPrecedingSeqNo())) {
+            overtaking.recordWrite(laterSeqNo);
         }
         WriteOperation operation = item.getOperation();
         WriteCondition condition = operation.condition();
@@ -41,10 +44,5 @@ record LeaseRules(long gracePeriodNanos, WriteTimeline timeline) {
             return overtaking.selectAwaitedSeqNo() <= lease.seqNo() && overdueNanos < 0;
         }
         return overdueNanos < 0 || hasOwnRecord;
-    }
-
-    /** Neither consecutive writes through two gateways nor concurrent writes in the order of one gateway need to wait. */
-    private boolean mayHaveBeenSentLater(long seqNo, PendingRequest request) {
-        return seqNo > request.getPrecedingSeqNo() && !timeline.isFromEarlierRequest(seqNo, request.getId());
     }
 }

@@ -12,6 +12,10 @@ final class OvertakingWrites {
         lastSeqNo = Math.max(lastSeqNo, seqNo);
     }
 
+    long getLastSeqNo() {
+        return lastSeqNo;
+    }
+
     boolean hasWriteAfter(long seqNo) {
         return lastSeqNo > seqNo;
     }

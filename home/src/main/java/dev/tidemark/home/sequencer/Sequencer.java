@@ -438,7 +438,7 @@ public final class Sequencer {
                 queues.chargeShare(share, cost);
                 flowControl.chargeExcessSteps(record.seqNo(), change.cost().excessStepCount());
                 recentWrites.addState(change.key(), state);
-                timeline.recordWrite(record.seqNo(), item.request().getId(), nowNanos);
+                timeline.recordWrite(record.seqNo(), item.request(), nowNanos);
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.markDeltaExpansion(change.attributes());

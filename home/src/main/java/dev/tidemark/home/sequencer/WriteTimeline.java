@@ -15,14 +15,21 @@ final class WriteTimeline {
 
     private final NavigableMap<Long, Long> lastSeqNosByMillisecond = new TreeMap<>();
 
-    /** Each entry begins a run of consecutive writes of one request. */
-    private final NavigableMap<Long, UUID> requestIdsByFirstSeqNo = new TreeMap<>();
+    private final NavigableMap<Long, Run> runsByFirstSeqNo = new TreeMap<>();
 
-    void recordWrite(long seqNo, UUID requestId, long nanoTime) {
-        if (!requestId.equals(findRequestId(seqNo))) {
-            requestIdsByFirstSeqNo.put(seqNo, requestId);
-            if (requestIdsByFirstSeqNo.size() > MAX_ENTRY_COUNT) {
-                requestIdsByFirstSeqNo.pollFirstEntry();
+    /** Consecutive writes of one request, which may hide the write at {@code overtakingSeqNo} that had overtaken it. */
+    private record Run(UUID requestId, long overtakingSeqNo) {}
+
+    void recordWrite(long seqNo, PendingRequest request, long nanoTime) {
+        Run run = new Run(
+                request.getId(),
+                Math.max(
+                        request.getOvertakingChanges().getLastSeqNo(),
+                        request.getOvertakingDeletes().getLastSeqNo()));
+        if (!run.equals(findRun(seqNo))) {
+            runsByFirstSeqNo.put(seqNo, run);
+            if (runsByFirstSeqNo.size() > MAX_ENTRY_COUNT) {
+                runsByFirstSeqNo.pollFirstEntry();
             }
         }
         lastSeqNosByMillisecond.put(Math.floorDiv(nanoTime, NANOS_PER_MILLISECOND), seqNo);
@@ -31,16 +38,22 @@ final class WriteTimeline {
         }
     }
 
-    /** Returns whether the write at {@code seqNo} is known to belong to a request that the sender of {@code requestId} sent before it. */
-    boolean isFromEarlierRequest(long seqNo, UUID requestId) {
-        UUID writerId = findRequestId(seqNo);
-        return writerId != null
-                && writerId.getMostSignificantBits() == requestId.getMostSignificantBits()
-                && writerId.getLeastSignificantBits() < requestId.getLeastSignificantBits();
+    /**
+     * Returns {@code seqNo}, unless its write belongs to a request that the sender of {@code requestId} sent earlier. Then returns the
+     * position of the write that had overtaken that request, or 0.
+     */
+    long findPossiblyLaterWrite(long seqNo, UUID requestId) {
+        Run run = findRun(seqNo);
+        if (run == null
+                || run.requestId().getMostSignificantBits() != requestId.getMostSignificantBits()
+                || run.requestId().getLeastSignificantBits() >= requestId.getLeastSignificantBits()) {
+            return seqNo;
+        }
+        return run.overtakingSeqNo();
     }
 
-    private @Nullable UUID findRequestId(long seqNo) {
-        Map.Entry<Long, UUID> entry = requestIdsByFirstSeqNo.floorEntry(seqNo);
+    private @Nullable Run findRun(long seqNo) {
+        Map.Entry<Long, Run> entry = runsByFirstSeqNo.floorEntry(seqNo);
         return entry == null ? null : entry.getValue();
     }
 

@@ -301,6 +301,20 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
     }
 
     @Test
+    void replacesNoWriteThatAnEarlierIncrementOfItsGatewayHides() {
+        writeDelay = Duration.ofMillis(40);
+        var _ = sendWrites(false, INCREMENT);
+        writeDelay = Duration.ofMillis(50);
+        var _ = sendWrites(false, Writes.createUpdate("a", "{'doc':{'state':'open'}}"));
+        gatewayFailed = true;
+
+        home.write(Writes.createUpdate("a", "{'doc':{'state':'sold'}}"));
+        home.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(home.getLastSource()).isEqualTo("{'views':1,'state':'sold'}");
+    }
+
+    @Test
     void replacesNoWriteOfALaterRequestOfItsGateway() {
         writeDelay = Duration.ofMillis(50);
         var _ = sendWrites(false, OPEN);
