@@ -22,7 +22,7 @@ With that design it confirms writes for as long as the second cut lasts. They co
 
 **Tests.** `ADOPTS_HELD` in `models/restore_fence.pml`; `TopologyGossipTest.tellsTheOldHomeOfARestoreUnlessItWasAbandonedDuringItsHold`; `operator_abandoned_restore_fences_old_home` on real processes.
 
-**Cost.** During the hold, an old home that reaches only a third region is fenced at that region's next exchange with a restored node, and not at its own first one. That is a few seconds later by the gossip's schedule; it was not measured. Behind two regions, it is fenced when the hold ends.
+**Cost.** During the hold, an old home that reaches only a third region is fenced at that region's next exchange with a restored node, and not at its own first one. The delay lasts as long as that region is cut off from the restored home. In a tester's run with the restored nodes paused, the old home confirmed 52 writes, and was fenced within 3 s of their resumption; `recover` kept all 52. Behind two regions, it is fenced when the hold ends.
 The regions list the abandoned log nodes until the next catalog, so their own region is yellow meanwhile.
 
-**Limits.** The old home is still fenced if it meets the running restore, or a region whose log has followed it. Both are contacts with the new history, and such a region cannot return to the old one without a re-seed. A node whose voting relays are older than the backup's takes the whole snapshot too.
+**Limits.** The old home is still fenced if it meets the running restore, or a region whose log has followed it. Both are contacts with the new history, and such a region cannot return to the old one without a re-seed. A node whose voting relays are older than the backup's takes the whole snapshot too ([1590](1590-emptied-node-spreads-abandoned-restore.md)).

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -180,9 +181,54 @@ class TopologyGossipTest {
                 (source, destination) -> Set.of("a", "c").equals(Set.copyOf(List.of(source, destination))));
         simulation.runFor(Duration.ofSeconds(10));
 
-        assertThat(oldHome.findReplacingTopology("a").isPresent()).isEqualTo(isFenceExpected);
+        assertThat(oldHome.findReplacingTopology("a"))
+                .isEqualTo(isFenceExpected ? Optional.of(NEW_HOME) : Optional.empty());
         assertThat(region.getTopology().listLogNodes().contains("a")).isEqualTo(holdsWrites);
         assertThat(oldHome.getHighestResumeSeqNo()).isEqualTo(RESTORED_HISTORY.resumeSeqNo());
+    }
+
+    @Test
+    void spreadsNoAbandonedRestoreFromAnEmptyNode() {
+        assertThat(abandonRestore(OLD_HOME, NEW_HOME)).isEmpty();
+    }
+
+    /** An expected failure: b takes the whole snapshot to learn its voting relays. Once it passes, keep only the inner assertion. */
+    @Test
+    void spreadsNoAbandonedRestoreFromANodeWithOtherVotingRelays() {
+        Topology restored =
+                NEW_HOME.withNodes(List.of(OLD_LOG_NODE, createNodeSpec("d", "eu", Role.RELAY), RELAY, NEW_LOG_NODE));
+        Optional<Topology> replacingTopology = abandonRestore(OLD_HOME, restored);
+
+        assertThatThrownBy(() -> assertThat(replacingTopology).isEmpty()).isInstanceOf(AssertionError.class);
+    }
+
+    /** Starts b with an empty disk and {@code configured}, and returns the topology that fences a after the abandonment of {@code restored}. */
+    private Optional<Topology> abandonRestore(Topology configured, Topology restored) {
+        network.setPartition((source, destination) -> source.equals("a") || destination.equals("a"));
+        Membership oldHome = startNode("a", configured, disk);
+        oldHome.observeHomeCatalog(createCatalog(3, ORIGINAL_HISTORY, configured));
+        Membership emptyNode = startNode("b", configured, new SimulatedDisk());
+        startRestoredHome(restored, true);
+        assertThat(emptyNode.getTopology().listLogNodes()).contains("c");
+        network.getProcess("c").kill();
+        simulation.runFor(Duration.ofSeconds(1));
+        network.setPartition((_, _) -> false);
+        simulation.runFor(Duration.ofSeconds(10));
+        return oldHome.findReplacingTopology("a");
+    }
+
+    @Test
+    void givesAnEmptyLogNodeTheHeldRestoreAndKeepsItThroughARestart() {
+        NodeSpec logNode = createNodeSpec("d", "west", Role.LOG);
+        List<NodeSpec> nodes = List.of(OLD_LOG_NODE, RELAY, NEW_LOG_NODE, logNode);
+        Topology restored = NEW_HOME.withNodes(nodes);
+        startNode("d", OLD_HOME.withNodes(nodes), disk);
+        startRestoredHome(restored, true);
+
+        // The stored snapshot also applies to b, which would not take it from another node.
+        assertThat(TopologyGossip.loadMembership(disk, OLD_HOME.withNodes(nodes), "b")
+                        .getTopology())
+                .isEqualTo(restored);
     }
 
     /** Node d is no peer of a restored log node. At {@code catalogSeqNo} 6, its catalog conflicts with the restored history. */

@@ -89,7 +89,7 @@ public final class TopologyGossip {
             LOG.error("{}; starting from the nodes in the configuration file", e.getMessage());
         }
         new KnownRegionStore(disk, membership).loadRegions(stored.map(Snapshot::topology));
-        stored.ifPresent(membership::offerSnapshot);
+        stored.ifPresent(membership::loadSnapshot);
         findForbiddenChange(configuredTopology.getNode(node), membership.getTopology())
                 .ifPresent(problem -> {
                     throw new IllegalArgumentException(problem);

@@ -49,6 +49,7 @@ public final class Membership {
 
     private final MemberVersions versions = new MemberVersions();
     private final Predicate<Topology> acceptable;
+    private final Predicate<String> isLocalNode;
     private final Topology configuredTopology;
     private volatile List<String> knownRegions;
     private volatile Snapshot snapshot;
@@ -76,7 +77,7 @@ public final class Membership {
     private long highestResumeSeqNo;
 
     public Membership(Topology configuredTopology) {
-        this(configuredTopology, _ -> true);
+        this(configuredTopology, _ -> true, _ -> false);
     }
 
     /**
@@ -84,11 +85,12 @@ public final class Membership {
      * those after its removal. The roles can therefore rely on finding their node and its region.
      */
     public Membership(Topology configuredTopology, String localNode) {
-        this(configuredTopology, topology -> topology.findNode(localNode).isPresent());
+        this(configuredTopology, topology -> topology.findNode(localNode).isPresent(), localNode::equals);
         versions.observeBuildNumber(localNode, ClusterVersion.LATEST.getNumber());
     }
 
-    private Membership(Topology configuredTopology, Predicate<Topology> acceptable) {
+    private Membership(Topology configuredTopology, Predicate<Topology> acceptable, Predicate<String> isLocalNode) {
+        this.isLocalNode = isLocalNode;
         this.acceptable = acceptable;
         this.configuredTopology = configuredTopology;
         knownRegions = configuredTopology.listRegions();
@@ -223,17 +225,26 @@ public final class Membership {
     }
 
     /**
-     * Takes a snapshot from the disk or from another node, if it is a newer one of the same history. Of another history, and of a tentative restore, it
+     * Takes a snapshot from another node, if it is a newer one of the same history. Of another history, and of a tentative restore, it
      * takes only the log nodes, because a region must reach the leader of a restored home to report the mismatch. It takes nothing of
      * a replaced history.
      */
     public synchronized void offerSnapshot(Snapshot offered) {
+        acceptSnapshot(offered, isTentativeRestore(offered));
+    }
+
+    /** Takes the snapshot that this node has stored, also that of a restore in its write hold. */
+    public synchronized void loadSnapshot(Snapshot stored) {
+        acceptSnapshot(stored, false);
+    }
+
+    private void acceptSnapshot(Snapshot offered, boolean isTentative) {
         recordRestore(offered);
         if (awaitsLeaderAfterRestore || snapshot.replacesHistoryOf(offered) || !acceptable.test(offered.topology())) {
             return;
         }
         boolean isLater = offered.seqNo() > snapshot.seqNo();
-        if (isLater && !snapshot.conflictsWith(offered) && !isTentativeRestore(offered)) {
+        if (isLater && !snapshot.conflictsWith(offered) && !isTentative) {
             replaceSnapshot(offered);
         } else if (!hasHomeCatalog && (isLater || offered.replacesHistoryOf(snapshot))) {
             topology = topology.addLogNodes(offered.topology());
@@ -242,13 +253,16 @@ public final class Membership {
 
     /**
      * Returns whether {@code offered} continues this node's history with a restore that an operator can still abandon. A node that took it
-     * would fence the old home at any later time. Only a node that lacks the current voting relays needs more of it than the log nodes.
+     * would fence the old home at any later time. Only an empty log node of that restore, a node that precedes its last re-seed, and one that
+     * lacks the current voting relays need more of it than the log nodes.
      */
     private boolean isTentativeRestore(Snapshot offered) {
         Topology own = snapshot.topology();
+        boolean needsSnapshot = snapshot.seqNo() == 0
+                ? offered.topology().listLogNodes().stream().anyMatch(isLocalNode)
+                : snapshot.seqNo() < offered.history().reseedSeqNo();
         return offered.holdsWrites()
-                && snapshot.seqNo() > 0
-                && snapshot.seqNo() >= offered.history().reseedSeqNo()
+                && !needsSnapshot
                 && snapshot.seqNo() < offered.history().findRestoreSeqNo(offered.seqNo() + 1)
                 && own.listRegions().stream()
                         .allMatch(region -> own.listVotingRelays(region)
