@@ -115,7 +115,8 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                 selector.hasHistoryMismatch(),
                 false,
                 log.getSyncedSeqNo(),
-                listCopyingRelays());
+                listCopyingRelays(),
+                log.getCheckpoint().catalog().topology().removedNodes());
     }
 
     private List<String> listCopyingRelays() {

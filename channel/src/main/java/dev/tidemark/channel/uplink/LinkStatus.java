@@ -1,5 +1,6 @@
 package dev.tidemark.channel.uplink;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param reseeding whether a re-seed that the read point has yet to pass resolves that mismatch
  * @param syncedSeqNo the end of the received prefix that is durable, which the read point waits for
  * @param copyingRelays the voting relays, and in a region's status also its log nodes, that still copy the retained log from a peer; release 0.4.0 omits it
+ * @param removedNodes the revoked names in the relay's last catalog; in a region's status, only during a mismatch
  */
 public record LinkStatus(
         @Nullable String parentNode,
@@ -31,9 +33,11 @@ public record LinkStatus(
         boolean historyMismatch,
         boolean reseeding,
         long syncedSeqNo,
-        List<String> copyingRelays) {
+        List<String> copyingRelays,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> removedNodes) {
     public LinkStatus {
         copyingRelays = Objects.requireNonNullElse(copyingRelays, List.of());
+        removedNodes = Objects.requireNonNullElse(removedNodes, List.of());
     }
 
     public LinkStatus(
@@ -56,6 +60,7 @@ public record LinkStatus(
                 historyMismatch,
                 false,
                 receivedSeqNo,
+                List.of(),
                 List.of());
     }
 
@@ -76,7 +81,8 @@ public record LinkStatus(
                 historyMismatch,
                 reseeding,
                 syncedSeqNo,
-                Stream.concat(copyingRelays.stream(), nodes.stream()).distinct().toList());
+                Stream.concat(copyingRelays.stream(), nodes.stream()).distinct().toList(),
+                removedNodes);
     }
 
     public LinkStatus withHistoryMismatch(boolean conflicting, boolean superseded) {
@@ -91,6 +97,7 @@ public record LinkStatus(
                 conflicting || superseded,
                 superseded && !conflicting,
                 syncedSeqNo,
-                copyingRelays);
+                copyingRelays,
+                conflicting ? removedNodes : List.of());
     }
 }

@@ -35,6 +35,7 @@ class LeafReadinessTest {
     }
 
     private static LinkStatus createLink(String parent, long seqNo, boolean historyMismatch) {
-        return new LinkStatus(parent, null, List.of(), seqNo, 0, 0, 0, historyMismatch, false, seqNo, List.of());
+        return new LinkStatus(
+                parent, null, List.of(), seqNo, 0, 0, 0, historyMismatch, false, seqNo, List.of(), List.of());
     }
 }

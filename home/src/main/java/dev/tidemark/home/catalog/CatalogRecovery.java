@@ -5,10 +5,7 @@ import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.StrictWaiver;
@@ -134,30 +131,9 @@ public final class CatalogRecovery {
      * @param workingLogNodes a majority of the Raft group that is active now, or none if that is unknown
      */
     public Catalog repeatRevocations(Catalog merged, List<String> workingLogNodes) {
-        Topology topology = merged.topology();
-        Topology next = topology.addRemovedNodes(survivor.topology().removedNodes().stream()
-                .filter(name -> topology.findNode(name)
-                        .filter(node -> !canRevokeMember(node, workingLogNodes))
-                        .isEmpty())
-                .toList());
-        return next.equals(topology) ? merged : merged.withSeqNo(editor.seqNo()).withTopology(next);
-    }
-
-    /**
-     * The restore may run on any of its log nodes, and a region needs two of its voting relays. A member that was removed before the backup,
-     * or that home still has after its write hold, is one that an operator has chosen.
-     */
-    private boolean canRevokeMember(NodeSpec node, List<String> workingLogNodes) {
-        Topology topology = home.topology();
-        long removedVoterCount = topology.listVotingRelays(node.region()).stream()
-                .filter(survivor.topology()::isRemoved)
-                .count();
-        boolean mayServeLog = topology.servesAs(node, Role.LOG)
-                && (workingLogNodes.isEmpty() || workingLogNodes.contains(node.name()));
-        return home.writeHold() != null
-                && !base.topology().isRemoved(node.name())
-                && !mayServeLog
-                && removedVoterCount <= 1;
+        // A member that was removed before the backup is one that an operator has chosen.
+        return new RevocationMerge(editor, survivor.topology().removedNodes())
+                .revokeNodes(merged, name -> !base.topology().isRemoved(name), workingLogNodes);
     }
 
     private boolean canCopyIndex(long id) {

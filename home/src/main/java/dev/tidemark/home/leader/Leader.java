@@ -238,7 +238,10 @@ final class Leader {
                     CatalogRecovery recovery = new CatalogRecovery(editor, transition);
                     return recovery.repeatRevocations(recovery.mergeCatalogs(), membership.listWorkingLogNodes());
                 });
-            case ReleaseWriteHoldRequest _ -> changeWriteHold(WriteHoldEditor::releaseHold);
+            case ReleaseWriteHoldRequest _ ->
+                changeWriteHold(editor -> createReseedPlanner()
+                        .createRevocationMerge(editor.editor())
+                        .revokeNodes(editor.releaseHold(), _ -> true, membership.listWorkingLogNodes()));
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
             case RevokeNodeRequest(String node) ->

@@ -1,6 +1,7 @@
 package dev.tidemark.home.leader;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.EpochCause;
@@ -9,6 +10,7 @@ import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.RevocationMerge;
 import dev.tidemark.home.catalog.WriteHoldEditor;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +36,7 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
             return planCatalog(editor);
         }
         checkMismatch(editor);
-        return new WriteHoldEditor(editor).setReseedDeferred(true);
+        return createRevocationMerge(editor).revokeNonMembers(new WriteHoldEditor(editor).setReseedDeferred(true));
     }
 
     /** Adds a deferred re-seed to {@code next} if that ends the write hold. It needs no report, which a new leader may lack. */
@@ -45,18 +47,33 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
                 : next;
     }
 
-    private void checkMismatch(CatalogEditor editor) {
+    /** A re-seed replaces the regions' catalogs, which may be the only record of a revocation. */
+    RevocationMerge createRevocationMerge(CatalogEditor editor) {
+        return new RevocationMerge(
+                editor,
+                streamMismatchedLinks(editor)
+                        .flatMap(link -> link.removedNodes().stream())
+                        .distinct()
+                        .toList());
+    }
+
+    private Stream<LinkStatus> streamMismatchedLinks(CatalogEditor editor) {
         // A report may predate the latest re-seed, which already covers every relay below it.
         long reseedSeqNo = editor.catalog().history().reseedSeqNo();
-        if (statuses.stream()
-                .noneMatch(
-                        status -> status.link().needsReseed() && status.link().receivedSeqNo() >= reseedSeqNo)) {
+        return statuses.stream()
+                .map(RegionStatus::link)
+                .filter(link -> link.needsReseed() && link.receivedSeqNo() >= reseedSeqNo);
+    }
+
+    private void checkMismatch(CatalogEditor editor) {
+        if (streamMismatchedLinks(editor).findAny().isEmpty()) {
             throw new ApiException(
                     409, "reseed_conflict_exception", "no reachable region waits with another history than home's");
         }
     }
 
-    private Catalog createReseededCatalog(CatalogEditor editor, Catalog current) {
+    private Catalog createReseededCatalog(CatalogEditor editor, Catalog next) {
+        Catalog current = createRevocationMerge(editor).revokeNonMembers(next);
         long knownSeqNo = statuses.stream()
                 .mapToLong(status ->
                         Math.max(status.link().receivedSeqNo(), status.point().seqNo()))

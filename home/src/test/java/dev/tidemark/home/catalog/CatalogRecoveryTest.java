@@ -273,6 +273,14 @@ class CatalogRecoveryTest {
         assertThatThrownBy(() -> assertThat(removedNodes).isNotEmpty()).isInstanceOf(AssertionError.class);
     }
 
+    /** An expected failure: the restored group works on us-1, which so regains access. Once it passes, keep only the inner assertion. */
+    @Test
+    void repeatsTheRemovalOfAWorkingLogNode() {
+        List<String> removedNodes = mergeRemovals("us-1");
+
+        assertThatThrownBy(() -> assertThat(removedNodes).contains("us-1")).isInstanceOf(AssertionError.class);
+    }
+
     private List<String> mergeRemovals(String... nodes) {
         survivor = survivor.withTopology(survivor.topology().withRemovedNodes(List.of(nodes)));
         return createRecovery()
