@@ -51,3 +51,8 @@ The fence stops the second home on contact, and keeps its writes for an export. 
 The poll now also asks each region through those that have answered (`pollsARegionThroughAnotherIfTheDirectLinkIsCut`). So cut links alone do not delay it, and a stale region can lead it to a current one.
 It widens [948](948-reboot-during-cut-stops-writes.md): a home that reboots now also waits if it reaches exactly one of three or more regions, by any route. That takes the loss of at least two regions beside the reboot, and loses no write.
 Requiring all but one would survive more stale regions, but in five regions two lost ones would then stop writes. Regions that only `cluster.yaml` names do not count towards the three, since one that has yet to start and one that is lost would stop writes.
+
+**A later reading** by an independent model. The argument holds for a single region and for a rolled-back one, but not for a removed region that is running and has heard of its removal. That region ignores the later topology, which lacks it, and answers the poll with its stale one.
+Left to try: a relay stores the newest snapshot of its history that lacks it, and answers a poll with that, or not at all. An ordinary reboot would pay nothing, because a current disk does not list that region.
+
+The threshold counts the regions of the old disk. So one stale region still suffices if the disks are from before the cluster grew to four regions. And `REQUIRED_REGION_COUNT=2` holds in the model by construction: the evidence for that fix is `pollsTwoOfThreeRegionsAfterTheTimeout`.

@@ -37,3 +37,7 @@ messages in both, and the newer home differs.
 
 That was not built. The two groups have the same states when the one in its hold is the newer: a home that was itself restored is cut off, and is replaced. The new restore would then yield, and the cut-off home would keep taking writes after the contact, which [904](904-fence-takes-only-direct-link.md) forbids.
 Instead, the gossip now carries the highest restore that any node has heard of, so one running node that knows of the first restore suffices, whatever its catalog.
+
+**A later reading** by an independent model. The argument holds. So does the rejection of a group that yields during its hold, but only because the other group can end its own hold without the first one's region (`--allow-missing-writes`, `--skip-exports`).
+
+The fix of [1243](1243-abandoned-restore-fences-old-home.md) lost some protection: a region no longer stores a held restore, and `highestResumeSeqNo` is only in memory. A restart of the surviving nodes therefore forgets an abandoned restore. Left to try: store that number.

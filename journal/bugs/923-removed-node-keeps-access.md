@@ -31,3 +31,13 @@ A region that was removed before a backup and added again after it cannot report
 **Still open.** Two kinds of member regain access: the log nodes that work in the restored group, and the nodes of a region that has since lost two of its three voting relays, or was removed. The manual has the operator start such nodes under their old names,
 and they then have the same certificate as the removed ones. Refusing them could leave home without a majority, and so without a way to undo the refusal. `recover` names them and exits with 1, and they have access until they are removed again.
 Home's log nodes also accept every such name between the restore and `recover`. `CatalogRecoveryTest.repeatsTheRemovalOfTwoVotingRelays` is the expected failure. Left to try: let `recover` repeat the replacements of voting relays and the removal of a region, so that the old names are not needed.
+
+`repeatsTheRemovalOfAWorkingLogNode` is the expected failure for the log nodes, and `RestoredRevocationTest.repeatsTheRevocationsOfARecoveredCatalog` tests the merge through the leader. A restore without its exports is [1591](1591-skipped-exports-forget-revocations.md).
+
+**Second reading** of the argument that no fix is possible, by an independent model. Refuted, except for a restore that reaches no survivor. Left to try:
+
+- Narrow the exemption. It covers every node of a region with two removed voting relays, although the restore needs only two relays.
+- Let `restore` record the fingerprint of the certificate that the restored node uses, and accept only that one for a removed name. `init --renew` issues another, so the two need not have the same.
+- Shorten the time between the restore and `recover`, by applying a region's removed names at its first report of a mismatch.
+
+The reader also found that `recover` prints one list for revoked and unrevoked members, and omits a node that was drained in the backup. The manual no longer says that it names those with access.
