@@ -1090,5 +1090,12 @@ The changes after `876471e9`. An independent model reader judged each, by readin
 | `SlowNodeTest`, `unproven_merge.pml`, `UpdateShortcutTest` | More cases, or narrower exceptions. | Stricter |
 | `WriteLeaseTest.needsNoRenewalForACounterOrAfterItsOwnDelete` | It had demanded that an abandoned delete erase a later increment, which is 1010. | Weaker: it has lost its contended delete. |
 | `writes_unversioned_replay_keeps_outdated_content --partial-point` | It accepts a 400 in the first pass. | Weaker: it accepts a listing that never becomes `sold`. |
+| `stress_all_requests_at_limits` | A small write has 60 s and must get a response. A 400 for `search.max_fetch_bytes` is accepted. | Stricter for writes. The exemption covered every request, and now covers only pages and scrolls. |
+| `operator_documented_restore_directory` | It waits for health apart from the hold, and then resumes writes. | The same read, but two waits of 240 s replace one. |
+| Four `rebuild_*` scripts | Their new field had begun to apply in place, so three passed without the rebuild that they guard. They now require one. | Stricter in cases. `PUT _mapping` has 90 s instead of 30. |
+| `readpoint_drained_node_keeps_conflict` | It resumes writes before its fresh read. | As strict |
+| `RecoveryTest`, `LowPriorityTest`, `LostHistoryGuardTest`, `OversizedBuffersTest`, `TopologyGossipTest` | A tolerated failure, a longer limit or an early release is gone, or cases were added. | Stricter |
+| `PacketLossTest` | Its warm-up has a lag limit of 3 s. | Stricter, but still weaker than before that warm-up. |
+| `WriteRulesTest` | An equal index operation expects 409 again (1554). | As strict |
 
 Of 19 defects that a reader planted in the merge, its unit tests caught 10. They missed, among others, an unconditional write of a merged row, a 409 that is not retried, and an ignored gap in the log.

@@ -11,33 +11,36 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 ## Status
 
-36 bugs are open:
+31 bugs are open:
 
 | class | open |
 | --- | --- |
-| loss | 299, 501, 880, 898, 905, 1010, 1021, 1400 |
-| wrong | 285, 288, 296, 297, 860, 1140 |
-| leak | 923, 1290 |
-| crash | 1201 |
-| stall | 67, 75, 77, 81, 151, 924, 948, 1243, 1381 |
-| promise | 84, 257, 303, 304, 701, 820, 821, 822, 964, 981 |
+| loss | 501, 880, 1010, 1480, 1651 |
+| wrong | 285, 288, 296, 297, 860, 1140, 1562, 1602 |
+| leak | 923, 1290, 1591 |
+| crash | 1521 |
+| stall | 67, 75, 77, 81, 151, 924, 948, 1590 |
+| promise | 84, 257, 304, 701, 821, 981 |
 
 **Fixes that lack a step.** These count as `fixed` in the tables, but are not done:
 
-- No independent tester has tried 141, 937 to 939, 952, 953, 959, 960, 965, 978, 1221, 1240, 1260, 1261, 1310, 1340, 1342, 1360, 1361, 1380 or 1401.
-- A tester has only read 902, 903, 907, 942, 946, 949, 954, 971, 976, 1020, 1023, 1024, 1150, 1200, 1241, 1242 and 1341. The runs of 520, 943, 958, 1001, 1003 and 1016 did not reach the fix, or gave no verdict.
-- The tests of 960 were never seen to fail without the fix. 918, 920, 1020, 1102, 1260 and 1310 have no script of their last part.
-- The stored cluster of 0.5.0 lacks the components that were added to its formats since: `skippedRanges`, `removedNodes`, `lastRecovery`, `lateLoadSeqNo` and `lost_delete`. It needs a second archive.
+- No independent tester has tried 1443, 1444, 1465, 1466, 1500, 1520, 1522 to 1524, 1540, 1560, 1561, 1570 to 1573, 1600, 1601, 1603, 1630 to 1632 or 1650, nor the fixed parts of 1521, 1562, 1590 and 1591, nor the last change for 1553.
+- A tester had 299, 898, 1310, 1464, 1481, 1483, 1510 and the fixed parts of 501 and 1480, but did not reach them. No fault certainly fell within the final merges of 822. 820 and 822 have not run at the regional peak.
+- These have only a unit test or a simulation: 303, 1481, 1483, 1500, 1510, 1520, 1522 to 1524, 1570, 1571 and 1650. The tests of 960 and 1573, and those of the merge by home's log, were never seen to fail without their fixes. Those of the merge [catch 10 of 19 planted defects](../test-changes.md#the-merge-by-homes-log-the-gateway-as-a-witness-and-restricted-updates).
+- The simulation has no fault for the gateway as a witness. The model of 1560 was changed after the code, and none was changed for 1590 or 1632.
+- The stored cluster of 0.5.0 lacks the components that were added to its formats since: `skippedRanges`, `removedNodes`, `lastRecovery`, `lost_delete`, `holdsWrites`, a put's `fromLoad` and the marker of 964. It needs a second archive.
 
 **What is left to try.** Each bug's entry has the design.
 
-- A second reader upheld the arguments that no fix is possible for 948 and 1140, and for the cores of 285, 288, 297, 299, 501, 701, 860 and 880. Each of those eight still has a part to fix. That reader refuted the argument for 1290.
-- The arguments for 67, 296 and 1010 have had no second reader.
-- No fix has been tried for 257, 964, 981, 1201 and 1381, nor any further one for 75, 77, 81, 84, 151, 303, 304 and 820 to 822. The last three have no expected failure. 1243 has an [unmerged patch](1243-await-restored-catalog.patch).
-- Fixes caused three of the open bugs: 1243 (by 904), 1381 (by 945) and 1400 (by 905). They stay, because each earlier bug was worse or more common.
+- Second readers upheld the arguments that no fix is possible for what remains of 285, 288, 296, 880, 924, 948 and 1140, and for the cores of 297, 501, 701 and 860.
+- A fix is left to try for the losses 501, 1010, 1480 and 1651, the wrong answers 860, 1562 and 1602, and the leaks 923 and 1591. So is one for 701, 1521 and 1590, and for reads by id under 75 and 77. 67 and 151 are trade-offs.
+- No fix has been tried for 257, 821, 981, 1602 and 1651, nor a further one for 304. The proposal for 81 and 84 failed in a model of flow control.
 
-**Not run on 0.5.0:** the whole set of scripts, the recovery fuzzer, the five-region campaigns, the simulation's 20,000 seeds, `bin/test` without root, and any benchmark of the fixes' cost.
-The [run at full size](../time-profile.md) and the last recorded histories precede every fix after `22a1fb9e`.
+**The scripts.** At `876471e9`, on overloaded cores, 301 of 479 scripts ran, some of them from outside this repository: 275 passed, and 10 failed as expected. Of the other 16, one found 1540, one showed 880, and nine were outdated or lacked an installation. These are unexplained, and need idle cores:
+`region_shards_starve_relay_peers` (two of three runs, once with 125 failed reads), `partition_one_relay_advances_past_replicas`, `readpoint_one_current_relay`, `stress_accepted_documents_delay_replicas --trigrams` and the set-up of `core_backfill_livelock_under_writes`.
+
+**Not run on the current code:** the whole set of scripts, a whole seed of `operator_recovery_campaign.py`, the five-region campaigns, the simulation's 20,000 seeds, `bin/test` without root, and any benchmark of the fixes' cost.
+The last recorded histories (44,168 saved writes under 30 faults, with no violation, and too slow to judge lag) and the ten seeds of the recovery fuzzer are from `876471e9`. The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 
 ## Lost data, wrong answers and leaks
 
@@ -136,7 +139,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | --- | --- | --- | --- | --- |
 | [73](073-read-point-passes-a-restarting-shard.md) | fixed | stall | A restart or a 2 s pause during a catch-up, or one relay's partial view, leaves an index at 503 with every node up. | `history_read_point_skips_backfilling_index` `region_restart_abandons_old_point` `partition_one_relay_advances_past_replicas` |
 | [74](074-one-current-relay.md) | fixed | stall | With only one current relay, every read gets 503. This failed fault runs 11 and 12. | `readpoint_one_current_relay` |
-| [75](075-slow-second-copy.md) | open | stall | After the loss of the current copy, a slow one answers nothing. Remaining: a copy slower than `write.min_rate` (shown impossible), or, by choice, one under half of the write rate and over a minute behind. | `flow_slow_second_copy`; fixed part: `flow_slow_second_copy --low-min-rate` |
+| [75](075-slow-second-copy.md) | open | stall | After the loss of the current copy, a slow one answers nothing. Remaining: a copy slower than `write.min_rate`, or, by choice, one under half of the write rate and over a minute behind. | `flow_slow_second_copy`; fixed part: `flow_slow_second_copy --low-min-rate` |
 | [76](076-relay-restart-during-catch-up.md) | fixed | stall | Two of three nodes restart during a catch-up, and the region answers nothing. | `history_relay_restart_during_catch_up_stops_reads` |
 | [77](077-full-disks-stop-reads.md) | open | stall | Copies on full disks answer 503, although their last state is intact. Remaining: while another index advances, until home has moved a copy to a node with space. | `readpoint_full_disks_stop_reads --other-index`; fixed part: `readpoint_full_disks_stop_reads`, DiskBudgetTest |
 | [78](078-flow-control-turned-off.md) | fixed | promise | Creating an index, or a change of leader, turns flow control off: 20 s of lag. | `history_new_index_disables_flow_control` `history_leader_change_disables_flow_control` |
@@ -218,7 +221,7 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [148](148-preview-returns-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `?generation=`. | `security_preview_returns_excluded_fields` |
 | [149](149-load-merges-ids.md) | fixed | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and reads one column of lists as a table. | DocumentReaderTest |
 | [150](150-delete-by-query-loses-snapshot.md) | fixed | promise | Caused by the fix of 8: under bulk writes, overlapping `_delete_by_query` requests stop halfway. | `search_delete_by_query_loses_snapshot` |
-| [151](151-expired-witness-stops-reads.md) | open | stall | The cost of the fix of 6: two of three relays that return after 30 s answer nothing. Remaining, and shown impossible (move to the limits): while their region is cut off. | `readpoint_expired_witness_stops_reads`; fixed part: `readpoint_expired_witness_stops_reads --connected` |
+| [151](151-expired-witness-stops-reads.md) | open | stall | The cost of the fix of 6: two of three relays that return after 30 s answer nothing. Remaining: while their region is cut off. | `readpoint_expired_witness_stops_reads`; fixed part: `readpoint_expired_witness_stops_reads --connected` |
 | [152](152-passed-shard-stalls-other-indexes.md) | fixed | stall | Caused by the fix of 73: after a short cut, a shard that backfills stops every other index. | `readpoint_passed_shard_stalls_other_indexes` |
 | [153](153-permit-wait-scrubs-replicas.md) | fixed | promise | Caused by the fix of 53: each wait for a permit checksums whole replicas, unpaced. | `limits_permit_wait_scrubs_replicas` |
 | [154](154-errors-quote-excluded-fields.md) | fixed | leak | The errors of a rebuild and of an update quote the value of an excluded field. | `security_rebuild_error_quotes_excluded_field` |
@@ -657,13 +660,24 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 | [1553](1553-restricted-update-stalls-writes.md) | fixed | stall | Caused by the fix of 1290: a `write` key's update with a long array stalls all writes. | `writes_restricted_update_stalls_writes` |
 | [1554](1554-assignment-and-equal-version-overwrite.md) | fixed | loss | Caused by the fixes of 880 and 285: an assignment erases a value, and an equal external version overwrites a confirmed write. | ScriptedUpdateTest, WriteRulesTest |
 | [1555](1555-replay-fails-beside-unrelated-dotted-key.md) | fixed | loss | The fix of 880 does not apply to a document with any dotted key. | `writes_replay_fails_beside_unrelated_dotted_key` |
+| [1560](1560-paused-gateway-is-no-witness.md) | fixed | wrong | `recover` ignores a paused gateway that alone has served a lost write, and that gateway stops its region when it resumes. | ServedHistoryTest, RegionEvidenceTest, `readpoint_gateway_witness_is_lost` `readpoint_gateway_witness_is_lost --drain` |
+| [1561](1561-gateway-restart-erases-reported-loss.md) | fixed | wrong | A gateway's restart erases a loss that it has reported. | ServedHistoryTest, `readpoint_gateway_witness_is_lost --restart` |
+| [1562](1562-old-gateway-reads-within-hold.md) | open | wrong | A gateway of 0.4.0 serves the backup during the write hold. Remaining: a region in which no upgraded gateway has served the lost writes. | `upgrade_old_gateway_reads_within_hold --no-witness`; fixed part: ServedHistoryTest, `upgrade_old_gateway_reads_within_hold` |
 | [1570](1570-equal-delete-clears-lost-delete.md) | fixed | wrong | After `--allow-missing-deletes`, an `external_gte` delete with the backup's version lets a replay revive the listing. | LostDeleteTest |
 | [1571](1571-export-advises-deleting-restored-index.md) | fixed | promise | `export --data-dir` and `load` advise deleting an index that the new home has restored. | LogNodeExportTest |
 | [1572](1572-recover-names-region-without-export.md) | fixed | promise | `recover` names no step that works if only a gateway has served the lost writes. | RecoverCommandTest |
 | [1573](1573-recovered-indexes-share-uuid.md) | fixed | loss | The indexes that one recovery copies have the same uuid, so after their deletion a purge removes another index. | CatalogRecoveryTest |
+| [1590](1590-emptied-node-spreads-abandoned-restore.md) | open | stall | A node that starts empty during the hold makes an abandoned restore fence the intact home. Remaining: a node of 0.4.0 still does, and one that has other voting relays than the backup or has missed its last re-seed. | TopologyGossipTest; fixed part: `operator_emptied_gateway_spreads_abandoned_restore` |
+| [1591](1591-skipped-exports-forget-revocations.md) | open | leak | A restore without its exports returns access to revoked nodes. Remaining: for members of the backup, if home has no write hold when the regions report, as after `restore --skip-exports`; and for names that only an unreachable region knows. | RestoredRevocationTest; fixed part: `security_skipped_exports_forget_revocations` |
+| [1600](1600-load-drops-reverting-write.md) | fixed | loss | `load` silently drops a write of the old home that gave a field its earlier value. | DocumentHistoryTest |
+| [1601](1601-load-drops-increment-before-different-versions.md) | fixed | loss | `load` silently drops an equal increment if the homes' external versions differ. | DocumentHistoryTest |
+| [1602](1602-recovered-put-blocks-versioned-delete.md) | open | wrong | After `recover`, a document that 0.3.0 wrote after the backup refuses a delete with the database's next version. | `upgrade_recovered_put_blocks_versioned_delete` |
+| [1603](1603-repeated-load-omits-increment-after-retention.md) | fixed | loss | Once home's log lacks its increment, a repeated load no longer names the missing one. | DocumentHistoryTest |
 | [1630](1630-dotted-assignment-fails-in-replay.md) | fixed | wrong | Caused by the fix of 1554: a replayed assignment to a dotted key fails on its cleared parent. | `writes_replay_fails_on_dotted_key_of_cleared_parent` |
 | [1631](1631-assignment-reveals-hidden-elements.md) | fixed | leak | Caused by the fix of 880: an assignment tells a `write` key whether an array has hidden elements. | `security_assignment_reveals_hidden_elements` |
+| [1632](1632-increment-hides-later-write.md) | fixed | loss | A counter at the same gateway lets an abandoned update replace a confirmed sale. | `writes_increment_hides_later_write` |
 | [1650](1650-intact-replica-reports-failure.md) | fixed | promise | Caused by the fix of 952: an intact replica reports a failure in order to be opened again. | RecoveryTest |
+| [1651](1651-restore-omits-newer-region.md) | open | loss | After `restore --home` into an emptied region, `recover` ends the hold without the writes of a region that joined after the backup. | `operator_restore_omits_newer_region` |
 
 ## Limits for which no fix is known
 
@@ -692,26 +706,25 @@ The [run at full size](../time-profile.md) and the last recorded histories prece
 - The simulated test of 246 has a replica that is nearly stopped. At a quarter of the write rate two cases failed: that shard reached the point, and then held back the other index. That is the open part of 84, a shard below `write.min_rate`.
 - The audit's workload sends no equal versions and no versioned deletes at cluster version 0.4. `history_checker` is slightly weaker than in 0.4.0.
 - `HomeLowerBoundTest` allows 18 s instead of 3 since the fix of 860. `homelog_lagging_node_leads_after_rollback` no longer pauses the leader, and the variants `--two-regions` force the recovery.
+- Two checks of the simulation, that no write gets 400 and that each move of home ends, are only [a patch](../simulation-checks.patch). It passed 250 seeds, and has not run on the other 1,000.
+- `PacketLossTest` warms up for 3 s longer than it first did. Three scripts allow longer set-ups since they were repaired, and one of 880 accepts a refused sale.
 
 ## Leads that nobody has settled
 
 Suspected losses and wrong answers come first. Most are from reading.
 
-- The merge of a replaced home, by reading: after an interrupted load, a client's identical increment is taken for the saved row (1401). An alias or setting that was reverted between two exports stays changed (895).
-- After `restore --home`, `recover` has no usable gateway if only a region that is newer than the backup survives (1242). After a move of home, the check for silent regions still exempts the backup's home.
-- With three log regions, `restore --home` left that region's existing log node unavailable (seen once). An old home that reboots beside a third region may begin a needless hold on a rebooted new one (299).
-- With the filter `synonym` and a rule of several words, "manager of IT" under `operator: and` omits that very title. A histogram with the interval 0.3333333333333333 and the factor 3 differed from exact fractions. Neither was analysed.
-- `load` drops the fields beside a row's `_source`. `init --add-key` rewrites the key file in place, and could undo a concurrent revocation.
-- A low-priority owner of a document's reservation makes normal writes to it wait, and a waiter has no timer (1200). A new index without replicas on a hung disk may stall its region, as in 953.
-- By reading 945: a healthy layout of 2+2+1 may not return to one log region, and `cluster replace` may promote a dead spare instead of the new node. One write gap of 10 s followed a follower's I/O error, on overloaded cores.
-- By reading: the start of a probe of 1310 may exceed 3 s of lag, and the fix of 952 may hold every index of a stale region until its next cutover ([the reading](../test-changes.md#a-second-reading-of-the-last-changes)).
+- `ctx._source.a.b.c = 2` on `{"a.b":[{"c":1,"d":1}],"a":{"b":{}}}` erased `d` (seen once). `load` drops a data field named `fields`, or one with a leading underscore, beside `_source`.
+- By reading: `external_gte` puts that repeat a version do not raise `_version`, so the rule of 1600 cannot see a field that they changed back. A lease lasts the last measured round trip, so a flapping link could widen the window of 1010; 11 trials were inconclusive.
+- In the recovery campaign, `recover` once asked for `--allow-missing-writes`, probably for a deleted index (seed 15701). A rebuild with no replicas placed a shard on a node that was down, and still waited after four minutes (seed 15702).
+- Creating 256 shards beside 128 took 34 s on four cores, and the next read got 503, as under 0.4.0. In 2+2+1, home once did not lead 45 s after a heal and a restart. A bulk of 30 MB of scripts with repeated parameters had no response within 60 s, on overloaded cores.
+- By reading: `ReseedPlanner` ignores gateways' positions, which matters with a late clock. `recover` may revoke an old relay that is needed beside a dead one. A new leader compiles large synonyms at the first write.
+- After `resume-writes --skip-exports`, `load --backup` fails until `--exports` names an empty directory. Concurrent `local add` commands once read an empty `cluster.yaml`.
+- An old home that reboots beside a third region may begin a needless hold on a rebooted new one (299).
+- One write gap of 10 s followed a follower's I/O error, on overloaded cores.
+- By reading: the start of a probe of 1310 may exceed 3 s of lag ([the reading](../test-changes.md#a-second-reading-of-the-last-changes)).
 - An [overloaded region](../time-profile.md#the-hard-cases) answered almost nothing in time while its load lasted. One run on overloaded cores answered almost no read for 32 s.
-- `export` and `load` may give tombstones of 0.3.0 the 410 of a versioned delete.
-- An index that was deleted after an old backup needs `--allow-missing-writes`, which also ends the check for silent regions.
-- `--replace-topology` into a cluster that shares no node fences no old log node, and renumbers the generations without a re-seed.
-- A `knn` in the filter of another stays approximate in scrolls and writes by query; five data sets showed no difference.
 - A stored `placement.replace_after: 5M` becomes 155 days at the upgrade. A write by query gets 429 whenever its first search outlasts `timeout`.
-- `openSnapshot` may take the whole buffer pool on each storage thread at a start, and writes an oversized commit to disk, which fails on a full one. `SourceFilterBarrier` waits without a limit for a reachable region whose read point is stuck.
+- `SourceFilterBarrier` waits without a limit for a reachable region whose read point is stuck.
 - Several small flows can fill the admission reserve, and a flood of expensive documents can starve another flow. Frequent leader changes may keep a long retention from expiring.
 - With `--log-regions 3`, writes once stopped for 60 s after a stop of one log node that followed the wipe of another, on overloaded cores.
 - One node that returns with a later term may set a needless mark (272).
