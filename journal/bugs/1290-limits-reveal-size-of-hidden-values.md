@@ -24,7 +24,21 @@ On real processes, with no hidden value and with 1, 100 and 200,000 bytes, the l
 **Cost.** Such a key gets 403 for an update of an unnamed hidden path or above its share, and for a fractional increment of a hidden field. It gets 400 for an update of a document with over half the limit in visible fields. A null keeps a hidden dotted key below an unmapped path ([288](288-update-keeps-other-spelling.md#unmapped-paths)).
 Each of its updates is split and matched against the patterns once more; not measured.
 
-**What remains.** If an index operation or `admin` has stored over about a quarter of the limit (256 KiB by default) in hidden values and white space, padding still finds their length. Closing that would refuse such documents. The literal of a hidden, searchable number counts as visible,
-so its length shows. An increment across zero shows whether a hidden integer field has a fraction.
+**Hidden searchable numbers.** Their literals counted as visible, so padding found the length of `1.23456` in a `long`, or of a malformed string. They now count as every other hidden value. So they take part in the shares, and an array of them above its share gets 403.
+
+**What remains.** If an index operation or `admin` has stored over about a quarter of the limit (256 KiB by default) in hidden values and white space, padding still finds their length. An increment across zero shows whether a hidden integer field has a fraction.
+
+**Why no rule closes it** (this argument needs a second reader). Take two documents with the same visible fields: one without hidden values, and one that a hidden value fills to the limit. An update that adds a visible field must have one status for both. There are three ways:
+
+| rule | what it breaks |
+| --- | --- |
+| Both get 400 or 403. | No `write` key can lengthen any document in such an index, not even from `open` to `sold_out`. |
+| The second document cannot exist: index operations get the shares too. | Programs of 0.4.0 that hide a large attachment or vector. Such documents are also stored already, and a rebuild can hide any field. |
+| Both get 200. | The second document exceeds the limit, so `load` refuses its exported row: a backup would lack a confirmed document. An update by `admin` would be refused too. |
+
+The third rule could give `load` and `admin` a higher limit. But what `admin` may store is then the second document, and the argument applies to that limit. Only an unlimited `load` ends that, and the heap budgets rest on the limit.
+A refusal of every update of a document with large hidden values would reveal one bit instead of the length, but a `write` key could no longer mark such a listing as sold.
+
+For the fraction, `1` and `1.5` are both indexed as 1, and less 2 they are indexed as -1 and 0. Equal results need a wrong sum or the loss of the fraction, and a refusal reveals it as well. What is left is to refuse every increment of a hidden field, which ends hidden counters.
 
 **Tests.** `ScriptedUpdateTest`: `hasOneStatusWhateverTheSizeOfAHiddenValue`, `judgesAnUpdateOfAHiddenFieldWithoutTheDocument` and `revealsNoHiddenKeyByRefusingANullAtItsPrefix`. `hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue` is expected to fail.

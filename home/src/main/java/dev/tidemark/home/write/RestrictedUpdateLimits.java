@@ -133,8 +133,9 @@ final class RestrictedUpdateLimits {
                 : JsonStrings.skipString(value.json(), value.start()) - value.start() + 1;
     }
 
+    /** Includes a hidden number that searches can read, because they do not reveal the length of its literal. */
     private boolean isConcealed(String path) {
-        return generations.stream().anyMatch(generation -> generation.concealsPath(path));
+        return generations.stream().anyMatch(generation -> generation.hidesPath(path));
     }
 
     private static ApiException createRefusal(String path, String exception) {

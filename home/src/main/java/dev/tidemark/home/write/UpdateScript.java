@@ -32,6 +32,15 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
             return keys.size() == 1 ? keys.getFirst() : String.join(".", keys);
         }
 
+        /** Returns whether {@code prefix}, which is a prefix of the field name, ends with a key other than the last. */
+        boolean hasParent(String prefix) {
+            int end = -1;
+            for (int depth = 0; depth < keys.size() - 1 && end < prefix.length(); depth++) {
+                end += 1 + keys.get(depth).length();
+            }
+            return end == prefix.length();
+        }
+
         /** Returns the field's next value, or throws status 400. {@code stored} is null if the field is missing. */
         byte[] computeLiteral(@Nullable Member stored, IndexRules index) {
             return operator == Operator.ASSIGN
@@ -159,7 +168,30 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
                 }
             }
         }
+        if (mayHaveOtherSpelling && statement.keys().size() > 1) {
+            checkParentsAreObjects(JsonMembers.wrapRoot(source), statement.getFieldName(), 0, statement, index);
+        }
         return member;
+    }
+
+    /**
+     * Throws status 400 if {@code container} has a value other than an object under any spelling of a parent's path, because the merge
+     * would replace that value. The keys of {@code container} continue {@code fieldName} at {@code offset}.
+     */
+    private static void checkParentsAreObjects(
+            Member container, String fieldName, int offset, Statement statement, IndexRules index) {
+        for (Member child : container.listChildren()) {
+            int end = offset + child.name().length();
+            if (container.isArray()) {
+                checkParentsAreObjects(child, fieldName, offset, statement, index);
+            } else if (fieldName.startsWith(child.name(), offset) && fieldName.startsWith(".", end)) {
+                String path = fieldName.substring(0, end);
+                if (!child.isObject() && statement.hasParent(path) && !isReplaceable(child, path, index)) {
+                    throw createFailure(statement, "[" + path + "] is not an object");
+                }
+                checkParentsAreObjects(child, fieldName, end + 1, statement, index);
+            }
+        }
     }
 
     /** An array of hidden elements reads as an empty one, so both must have the same status. */

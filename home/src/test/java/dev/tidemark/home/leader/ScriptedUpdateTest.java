@@ -69,6 +69,8 @@ class ScriptedUpdateTest {
             {'u':null}                | ctx._source.u['9.5'] = 0                      | {'u':{'9.5':0}}
             {'secret.email':1}        | ctx._source.a.b = 2                           | {'secret.email':1,'a':{'b':2}}
             {'a':[]}                  | ctx._source.a.b = params.shop                 | {'a':{'b':{'b':2}}}
+            {'u':{'9':1,'9.5':1}}     | ctx._source.u['9.5']++                        | {'u':{'9':1,'9.5':2}}
+            {'a.b':{'d':1},'a':{'b':{}}} | ctx._source.a.b.c = 2                      | {'a.b':{'d':1},'a':{'b':{'c':2}}}
             {'shop.b':1}              | ctx._source['shop.b']++                       | {'shop.b':2}
             {'shop':{'a':1},'c':1}    | ctx._source.shop = params.shop                | {'shop':{'b':2},'c':1}
             {'u':{'a':1},'u.c':1}     | ctx._source.u = params.shop                   | {'u':{'b':2},'u.c':1}
@@ -106,6 +108,9 @@ class ScriptedUpdateTest {
             {'a.b':[{'c':1,'d':1}]}        | ctx._source.a.b.c = 2                | [a.b.c]: [a] is missing
             {'a':null,'a.b':[{'c':1,'d':1}]} | ctx._source.a.b.c = 2              | [a.b.c]: [a] is not an object
             {'a':{'b':[{'c':1,'d':1}]}}    | ctx._source['a.b'].c = 2             | [a.b.c]: [a.b] is missing
+            {'a.b':[{'c':1,'d':1}],'a':{'b':{}}} | ctx._source.a.b.c = 2          | [a.b.c]: [a.b] is not an object
+            {'a.b':1,'a':{'b':{'c':1}}}    | ctx._source.a.b.c++                  | [a.b.c]: [a.b] is not an object
+            {'a':[{'b':1}],'a.b':{}}       | ctx._source['a.b'].c = params.shop   | [a.b.c]: [a.b] is not an object
             {'bids':[]}                    | ctx._source.bids.probe = 1           | [bids.probe]: [bids] is not an object
             {}                             | ctx._source.a.b++                    | [a.b]: [a] is missing
             {'views':1}                    | ctx._source.views += params.text     | [params.text] of field [views] is not a number
@@ -269,6 +274,7 @@ class ScriptedUpdateTest {
         assertThat(acceptedLength).isGreaterThan(MAX_DOCUMENT_BYTES / 64);
         for (String source : List.of(
                 "{'secret':1, 'shop':{}}",
+                "{'margin':0.123456, 'shop':{}}",
                 "{'shop':{}, 'secret':{'a':'" + "x".repeat(MAX_DOCUMENT_BYTES / 5) + "'}}")) {
             assertThat(padDocument(source, bodyFormat, acceptedLength)).isEqualTo(200);
             assertThat(padDocument(source, bodyFormat, acceptedLength + 1)).isIn(400, 403);
