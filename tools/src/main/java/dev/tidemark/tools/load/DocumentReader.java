@@ -20,7 +20,26 @@ public final class DocumentReader {
     /** Holds the whole document in a row of {@code tidemark export}, or null for a delete. */
     private static final String METADATA_SOURCE_FIELD = "_source";
 
-    /** The keys of a dumped hit or document that do not start with an underscore. */
+    private static final String METADATA_INDEX_FIELD = "_index";
+
+    /** The keys with an underscore that an export, or a hit or document of a search engine, has. */
+    private static final Set<String> RESERVED_FIELDS = Set.of(
+            METADATA_ID_FIELD,
+            METADATA_VERSION_FIELD,
+            METADATA_SOURCE_FIELD,
+            METADATA_INDEX_FIELD,
+            ExternalVersion.FIELD_NAME,
+            "_type",
+            "_score",
+            "_seq_no",
+            "_primary_term",
+            "_routing",
+            "_ignored",
+            "_shard",
+            "_node",
+            "_explanation");
+
+    /** The other keys of a dumped hit or document. A row without {@code _index} is none, so there they are data. */
     private static final Set<String> HIT_FIELDS =
             Set.of("found", "sort", "fields", "highlight", "matched_queries", "inner_hits");
 
@@ -193,8 +212,8 @@ public final class DocumentReader {
     /** Refuses a row whose {@code _source} is one of its fields, and not its whole document. */
     private void checkNoDataFields(ObjectNode fields) {
         for (String name : fields.propertyNames()) {
-            if (!(name.startsWith("_")
-                    || HIT_FIELDS.contains(name)
+            if (!(RESERVED_FIELDS.contains(name)
+                    || (HIT_FIELDS.contains(name) && fields.has(METADATA_INDEX_FIELD))
                     || name.equals(idField)
                     || name.equals(versionField))) {
                 throw new IllegalArgumentException("[_source] stands for the whole document, so the field [" + name

@@ -514,6 +514,16 @@ class DocumentReaderTest {
         assertThat(ids).endsWith("3");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"fields", "sort", "found", "_price"})
+    void rejectsAFieldBesideItsSourceThatOnlyResemblesMetadata(String name) throws IOException {
+        String sampledRows = "{\"id\":1,\"title\":\"coat\"}\n".repeat(10_000);
+
+        List<String> lines = readAll(sampledRows + "{\"id\":2,\"" + name + "\":7,\"_source\":{\"site\":\"a\"}}");
+
+        assertThat(lines.getLast()).startsWith("10001: ").contains("[" + name + "] beside it would be lost");
+    }
+
     @Test
     void acceptsOneCurrencyInAField() throws IOException {
         assertThatThrownBy(() -> readAll("a,price\nx,$10\nx,€10\n"))
