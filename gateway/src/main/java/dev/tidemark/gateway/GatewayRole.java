@@ -3,6 +3,7 @@ package dev.tidemark.gateway;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Setting;
+import dev.tidemark.core.config.Units;
 import dev.tidemark.core.settings.ChannelSettings;
 import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.core.settings.HomeSettings;
@@ -50,7 +51,11 @@ public final class GatewayRole implements AutoCloseable {
             ChannelSettings.BACKFILL_MAX_RATE,
             ChannelSettings.BACKFILL_ADAPTIVE,
             HomeSettings.REPLICAS_BY_REGION,
-            HomeSettings.REPLACE_AFTER);
+            // A stored M is a minute, but a new one may stand for a month, so it is refused.
+            new Setting<>(HomeSettings.REPLACE_AFTER.key(), HomeSettings.REPLACE_AFTER.defaultValue(), text -> {
+                var _ = Units.parseDateDistance(text);
+                return HomeSettings.REPLACE_AFTER.parser().apply(text);
+            }));
 
     private final ExecutorService workers = createWorkers("http-worker-", 1);
 

@@ -635,6 +635,14 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     }
 
     @Test
+    void refusesMonthsAsAReplacementTimeout() throws IOException {
+        String body = "{\"persistent\": {\"placement.replace_after\": \"1M\"}}";
+        assertThat(connection.execute("PUT /_cluster/settings?timeout=1s", body).getText())
+                .contains("the unit [M] of [1M]");
+        assertThat(homeCalls).isEmpty();
+    }
+
+    @Test
     void refusesAnOversizedSettingWithoutCallingHome() throws IOException {
         String body = "{\"persistent\": {\"index.replicas_by_region\": \"" + "eu:1,".repeat(5000) + "eu:1\"}}";
         assertThat(connection.execute("PUT /_cluster/settings?timeout=1s", body).getText())

@@ -43,7 +43,7 @@ public final class HomeSettings {
 
     /** A node that is down for this long has its replicas and votes moved to other nodes. */
     public static final Setting<Duration> REPLACE_AFTER = new Setting<>("placement.replace_after", "5m", text -> {
-        Duration duration = Units.parseRetention(text);
+        Duration duration = Units.parseDuration(text);
         if (duration.toSeconds() < 1) {
             throw new IllegalArgumentException("expected at least 1s, got [" + text + "]");
         }

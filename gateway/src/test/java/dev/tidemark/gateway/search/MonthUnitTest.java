@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.settings.ChannelSettings;
+import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.mapping.DeletedRetention;
 import dev.tidemark.mapping.Layouts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +27,13 @@ class MonthUnitTest {
                 .isEqualTo(expected);
         assertThat(new Settings(Map.of("channel.retention_time", text)).get(ChannelSettings.RETENTION_TIME))
                 .isEqualTo(expected);
+    }
+
+    /** Release 0.4.0 has stored such values as minutes. */
+    @Test
+    void keepsTheMinutesOfAStoredReplacementTimeout() {
+        assertThat(new Settings(Map.of("placement.replace_after", "5M")).get(HomeSettings.REPLACE_AFTER))
+                .isEqualTo(Duration.ofMinutes(5));
     }
 
     @ParameterizedTest
