@@ -142,15 +142,14 @@ record UpdateScript(List<Statement> statements) implements SourceEdit {
      */
     private static @Nullable Member findMember(byte[] source, Statement statement, IndexRules index) {
         Member member = JsonMembers.wrapRoot(source);
-        // Whether a parent may be stored under other keys. No other sibling counts, since it may be hidden.
         boolean mayHaveOtherSpelling = false;
         for (int depth = 0; depth < statement.keys().size(); depth++) {
             if (member == null || !member.isObject()) {
                 String parentName = String.join(".", statement.keys().subList(0, depth));
                 if (statement.operator() == Operator.ASSIGN
-                        && !mayHaveOtherSpelling
                         && (member == null || isReplaceable(member, parentName, index))) {
-                    return null;
+                    member = null;
+                    break;
                 }
                 throw createFailure(
                         statement, "[" + parentName + "] is " + (member == null ? "missing" : "not an object"));

@@ -71,6 +71,8 @@ class ScriptedUpdateTest {
             {'a':[]}                  | ctx._source.a.b = params.shop                 | {'a':{'b':{'b':2}}}
             {'u':{'9':1,'9.5':1}}     | ctx._source.u['9.5']++                        | {'u':{'9':1,'9.5':2}}
             {'a.b':{'d':1},'a':{'b':{}}} | ctx._source.a.b.c = 2                      | {'a.b':{'d':1},'a':{'b':{'c':2}}}
+            {'u':{'9':{'n':1},'9.5':null}} | ctx._source.u['9.5'].n = 0               | {'u':{'9':{'n':1},'9.5':{'n':0}}}
+            {'a.b':{'c':1,'d':1}}     | ctx._source.a.b.c = 2                         | {'a.b':{'c':2,'d':1}}
             {'shop.b':1}              | ctx._source['shop.b']++                       | {'shop.b':2}
             {'shop':{'a':1},'c':1}    | ctx._source.shop = params.shop                | {'shop':{'b':2},'c':1}
             {'u':{'a':1},'u.c':1}     | ctx._source.u = params.shop                   | {'u':{'b':2},'u.c':1}
@@ -105,9 +107,9 @@ class ScriptedUpdateTest {
             {'views':[1]}                  | ctx._source.views++                  | [views]: its value is not a number
             {'a':[{'b':1}]}                | ctx._source.a.b = 2                  | [a.b]: [a] is not an object
             {'a':1}                        | ctx._source.a.b = 2                  | [a.b]: [a] is not an object
-            {'a.b':[{'c':1,'d':1}]}        | ctx._source.a.b.c = 2                | [a.b.c]: [a] is missing
-            {'a':null,'a.b':[{'c':1,'d':1}]} | ctx._source.a.b.c = 2              | [a.b.c]: [a] is not an object
-            {'a':{'b':[{'c':1,'d':1}]}}    | ctx._source['a.b'].c = 2             | [a.b.c]: [a.b] is missing
+            {'a.b':[{'c':1,'d':1}]}        | ctx._source.a.b.c = 2                | [a.b.c]: [a.b] is not an object
+            {'a':null,'a.b':[{'c':1,'d':1}]} | ctx._source.a.b.c = 2              | [a.b.c]: [a.b] is not an object
+            {'a':{'b':[{'c':1,'d':1}]}}    | ctx._source['a.b'].c = 2             | [a.b.c]: [a.b] is not an object
             {'a.b':[{'c':1,'d':1}],'a':{'b':{}}} | ctx._source.a.b.c = 2          | [a.b.c]: [a.b] is not an object
             {'a.b':1,'a':{'b':{'c':1}}}    | ctx._source.a.b.c++                  | [a.b.c]: [a.b] is not an object
             {'a':[{'b':1}],'a.b':{}}       | ctx._source['a.b'].c = params.shop   | [a.b.c]: [a.b] is not an object

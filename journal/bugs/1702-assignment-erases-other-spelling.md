@@ -1,6 +1,6 @@
-# 1790. A script erased a value under another spelling of its field's parent
+# 1702. A script erased a value under another spelling of its field's parent
 
-**Found by** an independent model tester, once. It repeats every time, on real processes.
+**Found by** an independent model tester, once, and confirmed by another on real processes.
 
 **How it showed.** `ctx._source.a.b.c = 2` on `{"a.b":[{"c":1,"d":1}],"a":{"b":{}}}` got 200, and removed `"a.b"` with its `d`. An increment did the same, also to a scalar.
 
