@@ -37,11 +37,19 @@ With 60 s, all 195 small writes got a response, two of them 503.
 **Cost.** While such a document is indexed, about 20 s per generation on four shared cores, its nodes refuse large reads, and requests beyond 3% of the heap.
 Searches with a body over 256 KiB queue for a permit, of which a heap of up to 1 GB has one. A term table with 1.4 to 2 million terms has longer probes; that was not timed.
 
+## The compilation of synonyms
+
+`SynonymMapBuilder` kept five objects for each input. It now keeps flat arrays, and groups the inputs by a sort. A JVM that only compiles 100,000 rules of three words needed a heap of over 96 MB, and passed with 112. It now needs over 48, and passes with 56.
+The map is the same, which `SynonymMapBuilderTest` compares with Lucene's. The inputs are now sorted for the validation too; no reliable timing was taken.
+
+**Rejected, by reading: the permit of oversized documents.** A compilation would wait for the document, which takes about 20 s, and longer in a backfill that yields its core. A new leader compiles at its first write, so the writes of every index would wait too.
+And a thread that holds the permit must never need a schema that waits for it.
+
 ## What remains
 
 No node ended in two complete runs, but the margin is too small to call that fixed: the live heap after a full collection reached 375 MB in the part of the first that was read, and 476 MB in the second, on the node without a gateway. No dump shows that moment.
-The document takes about 180 MB, and a compilation of 100,000 synonyms had taken 47 MB when it was 40% done. Both are saved data, neither waits for the other, and the compilation is charged to no pool. The pools also add up to more than 512 MB.
+Those runs precede the smaller compilation of synonyms. The document takes about 180 MB. It and the synonyms are saved data, neither waits for the other, and the compilation is charged to no pool. The pools also add up to more than 512 MB.
 
 The script fails on its lag, which was 2 to 50 s at a load average over 200, and in one run on the growth of the heap between its rounds.
 
-**Tests.** `OversizedBuffersTest`, `ShadowLeaderTest`, `HitRendererTest`, `LargeSearchBodyTest`, `FetchBudgetTest`, `TermTableTest` and `RequestBudgetTest`. Only the script covers the release of fields, the list of fields and the end of a bulk. It is expected to fail.
+**Tests.** `OversizedBuffersTest`, `ShadowLeaderTest`, `HitRendererTest`, `LargeSearchBodyTest`, `FetchBudgetTest`, `TermTableTest`, `SynonymHeapTest` and `RequestBudgetTest`. Only the script covers the release of fields, the list of fields and the end of a bulk. It is expected to fail.

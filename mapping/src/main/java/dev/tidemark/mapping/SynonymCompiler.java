@@ -62,7 +62,7 @@ final class SynonymCompiler {
                         ? input -> new SynonymGraphFilter(input, synonyms, false)
                         : input -> new org.apache.lucene.analysis.synonym.SynonymFilter(input, synonyms, false);
             }
-            return new Filter<>(factory, 1.0 + builder.getMaxOutputLength()).withWeight(builder.getMaxWordCount());
+            return new Filter<>(factory, 1.0 + builder.computeMaxOutputLength()).withWeight(builder.getMaxWordCount());
         } catch (IOException | ParseException e) {
             throw definition.createError("has invalid [synonyms]: " + e.getMessage() + ": " + e.getCause());
         }

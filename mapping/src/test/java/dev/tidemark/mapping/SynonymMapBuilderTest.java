@@ -11,6 +11,7 @@ import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.CharsRef;
 import org.apache.lucene.util.fst.IntsRefFSTEnum;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +35,17 @@ class SynonymMapBuilderTest {
         }
 
         assertThat(describeMap(actual.buildMap())).isEqualTo(describeMap(expected.build()));
+    }
+
+    @Test
+    void addsUpTheOutputsOfAnInputThatSeveralRulesHave() throws IOException {
+        SynonymMapBuilder builder = new SynonymMapBuilder();
+        builder.addPair(new CharsRef("tv"), new CharsRef("telly"), false);
+        builder.addPair(new CharsRef("tv"), new CharsRef("screen"), false);
+        builder.addPair(new CharsRef("pc"), new CharsRef("workstation"), false);
+        builder.addPair(new CharsRef("tv"), new CharsRef("telly"), true);
+
+        assertThat(builder.computeMaxOutputLength()).isEqualTo("tellyscreentelly".length());
     }
 
     private static CharsRef createPhrase(Random random) {
