@@ -15,10 +15,32 @@ import java.util.function.Predicate;
 
 /** Keeps the result of an update from comparing a value of the request with a stored one that the mapping's {@code _source} omits. */
 final class HiddenValueGuard {
-    /** A patch beyond either limit counts as having a hidden path, so that the patterns take a bounded time. */
+    /** A patch beyond any of these limits counts as having a hidden path, so that the patterns take a bounded time. */
     private static final int MAX_PATH_COUNT = 1024;
 
     static final int MAX_PATH_LENGTH = 512;
+
+    private static final long BASE_PATH_CHARACTER_COUNT = 1024;
+
+    /** The distinct paths of one patch so far. */
+    private static final class VisitedPaths {
+        private final Set<String> paths = new HashSet<>();
+        private long remainingCharacterCount;
+
+        VisitedPaths(int patchLength) {
+            remainingCharacterCount =
+                    BASE_PATH_CHARACTER_COUNT + SourceChecks.QUICK_PATH_CHARACTERS_PER_BYTE * patchLength;
+        }
+
+        /** Returns false if the patch exceeds a limit. */
+        boolean tryAddPath(String path) {
+            if (path.length() > MAX_PATH_LENGTH || paths.size() > MAX_PATH_COUNT) {
+                return false;
+            }
+            remainingCharacterCount -= paths.add(path) ? path.length() : 0;
+            return remainingCharacterCount >= 0;
+        }
+    }
 
     private HiddenValueGuard() {}
 
@@ -39,12 +61,24 @@ final class HiddenValueGuard {
                 && hasMatchingValue(patch, (path, value) -> UnmappedPrefixes.isCleared(value) && isHidden.test(path));
     }
 
-    static boolean isHiddenMember(MergedMember member, IndexRules index) {
+    /**
+     * Returns a filter of the hidden members of one merge. It throws a {@link SourceChecks.DeferredException} once their paths have over
+     * {@code maxPathCharacterCount} characters.
+     */
+    static Predicate<MergedMember> createHiddenMemberFilter(IndexRules index, int maxPathCharacterCount) {
         if (!index.hidesFields()) {
-            return false;
+            return _ -> false;
         }
-        String path = member.findPath(MAX_PATH_LENGTH);
-        return path == null || index.hidesPath(path);
+        Predicate<String> isHidden = cacheResults(index::hidesPath);
+        long[] characterCount = {0};
+        return member -> {
+            String path = member.findPath(MAX_PATH_LENGTH);
+            characterCount[0] += path == null ? MAX_PATH_LENGTH : path.length();
+            if (characterCount[0] > maxPathCharacterCount) {
+                throw new SourceChecks.DeferredException();
+            }
+            return path == null || isHidden.test(path);
+        };
     }
 
     /** An array of objects replaces the stored ones with their hidden members. */
@@ -67,18 +101,15 @@ final class HiddenValueGuard {
     }
 
     private static boolean hasMatchingValue(byte[] patch, BiPredicate<String, Member> filter) {
-        Set<String> paths = new HashSet<>();
+        VisitedPaths paths = new VisitedPaths(patch.length);
         return JsonMembers.splitObject(patch, 0).stream()
                 .anyMatch(member -> hasMatchingValue(member.name(), member, filter, paths));
     }
 
     private static boolean hasMatchingValue(
-            String path, Member value, BiPredicate<String, Member> filter, Set<String> visitedPaths) {
-        if (path.length() > MAX_PATH_LENGTH || visitedPaths.size() > MAX_PATH_COUNT) {
-            return true;
-        }
-        visitedPaths.add(path);
-        return filter.test(path, value)
+            String path, Member value, BiPredicate<String, Member> filter, VisitedPaths visitedPaths) {
+        return !visitedPaths.tryAddPath(path)
+                || filter.test(path, value)
                 || value.listChildren().stream()
                         .anyMatch(child -> hasMatchingValue(
                                 value.isObject() ? path + "." + child.name() : path, child, filter, visitedPaths));

@@ -101,13 +101,15 @@ final class IndexRules {
     }
 
     SourceMerger.Merged mergeSource(byte[] source, byte[] patch, int maxMemberCount) {
-        return SourceMerger.mergeSource(source, patch, rootPath, maxMemberCount, createClearPolicy(patch, false));
+        return SourceMerger.mergeSource(
+                source, patch, rootPath, maxMemberCount, createClearPolicy(patch, maxMemberCount, false));
     }
 
-    private UnmappedPrefixes.Policy createClearPolicy(byte[] patch, boolean checksRepeatedClear) {
+    /** Matching one character of a path costs about as much as one member of a merge. */
+    private UnmappedPrefixes.Policy createClearPolicy(byte[] patch, int maxMemberCount, boolean checksRepeatedClear) {
         return new UnmappedPrefixes.Policy(
                 () -> HiddenValueGuard.clearsHiddenPath(patch, this),
-                member -> HiddenValueGuard.isHiddenMember(member, this),
+                HiddenValueGuard.createHiddenMemberFilter(this, maxMemberCount),
                 checksRepeatedClear);
     }
 
@@ -159,7 +161,8 @@ final class IndexRules {
     private void checkRepeatedClear(SourceEdit edit, byte[] source, int maxMemberCount) {
         byte[] patch = edit.buildSuppliedValues();
         if (!HiddenValueGuard.suppliesHiddenValue(edit, this)) {
-            var _ = SourceMerger.mergeSource(source, patch, rootPath, maxMemberCount, createClearPolicy(patch, true));
+            var _ = SourceMerger.mergeSource(
+                    source, patch, rootPath, maxMemberCount, createClearPolicy(patch, maxMemberCount, true));
         }
     }
 

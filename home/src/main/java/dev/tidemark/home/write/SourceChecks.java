@@ -22,7 +22,7 @@ public final class SourceChecks {
     private static final long MAX_QUICK_STEP_COUNT = 8_000_000;
     private static final long QUICK_STEPS_PER_BYTE = 256;
     private static final int MAX_QUICK_MEMBER_COUNT = 16_384;
-    private static final long QUICK_PATH_CHARACTERS_PER_BYTE = 4;
+    static final long QUICK_PATH_CHARACTERS_PER_BYTE = 4;
     private static final long MAX_QUICK_PATH_CHARACTER_COUNT = 65_536;
 
     /** A check needs more steps than a thread of the sequencer may spend. */

@@ -354,6 +354,33 @@ class ScriptedUpdateTest {
                 .isEqualTo(200);
     }
 
+    /** The result {@code noop} needs a match of every path, which the sequencer would wait for. */
+    @ParameterizedTest
+    @CsvSource({"20, NOOP", "400, UPDATED"})
+    void omitsTheMatchingOfPathsThatFarExceedTheirRequest(int keyLength, Outcome expectedOutcome) {
+        String members =
+                IntStream.range(0, 200).mapToObj(index -> "'k" + index + "':0").collect(joining(","));
+        String source = "{'" + "k".repeat(keyLength) + "':{" + members + "}}";
+        home.write(createIndexWrite("a", source));
+
+        WriteResult result =
+                home.write(createUpdate("a", "{'doc':" + source + "}")).getFirst();
+
+        assertThat(result.outcome()).isEqualTo(expectedOutcome);
+    }
+
+    @Test
+    void defersTheMatchingOfManyStoredPaths() {
+        home.write(createIndexWrite("a", "{'bids.limit." + "k".repeat(400) + "':[" + "0,".repeat(200) + "0]}"));
+        home.deferredCheckDelay = Duration.ofSeconds(2);
+
+        var response = home.send(new WriteRequest(List.of(createUpdate("a", "{'doc':{'bids':null}}"))));
+        home.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(response).isNotDone();
+        assertThat(home.awaitResponse(response).results().getFirst().outcome()).isEqualTo(Outcome.UPDATED);
+    }
+
     @Test
     void storesNoWhitespaceOfAKeyThatMayNotSeeHiddenFields() {
         home.write(createIndexWrite("a", "{}"));

@@ -1,0 +1,13 @@
+# 1703. Updates with many long paths, in an index that hides fields, stalled the writes of every index
+
+**Found by** an independent model tester of the fix of [1553](1553-restricted-update-stalls-writes.md), on real processes. Release 0.4.0 does not have it.
+
+**How it showed.** A bulk of 200 updates, each with 1,000 members under a key of 400 characters, delayed another index's writes by 12 to 15 s. A null beside a long stored key with 7,000 hidden members did so by 6 to 8 s.
+
+**Cause.** Only the check of a `write` key was deferred. The checks for a `noop`, an attribute update and a cleared path still matched every path against every pattern, on the threads of the sequencer.
+
+**Fix.** A patch whose distinct paths exceed four characters per byte, plus 1,024, counts as having a hidden path, as one with over 1,024 paths did. The matching of stored paths is cached for one merge, which is deferred once they have 16,384 characters.
+
+**Cost.** In such an index, such a patch is never a `noop` or an attribute update, and its null keeps an unmapped longer key instead of getting 400 ([288](288-update-keeps-other-spelling.md#unmapped-paths)).
+
+**Tests.** `ScriptedUpdateTest.omitsTheMatchingOfPathsThatFarExceedTheirRequest` and `defersTheMatchingOfManyStoredPaths`.
