@@ -117,8 +117,6 @@ public final class HiddenFields {
     }
 
     static boolean hidesPath(Schema schema, String path) {
-        return MappingChanges.selectsPath(schema.getSourceExcludes(), path)
-                || !(schema.getSourceIncludes().isEmpty()
-                        || MappingChanges.selectsPath(schema.getSourceIncludes(), path));
+        return schema.getHiddenPaths().containsPath(path);
     }
 }

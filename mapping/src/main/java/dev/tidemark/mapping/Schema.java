@@ -48,6 +48,7 @@ public final class Schema {
     private final Analyzers analyzers;
     private final List<String> version04AnalysisTypes;
     private final RootMapping root;
+    private final HiddenPaths hiddenPaths;
 
     private final List<ObjectMapping> objects;
     private final List<String> rootIncludingNames;
@@ -81,6 +82,7 @@ public final class Schema {
         }
         MappingParser parser = new MappingParser(analyzers, indexingVersion);
         root = parser.parseRoot(Layouts.renderMappings(layout));
+        hiddenPaths = new HiddenPaths(root.sourceIncludes(), root.sourceExcludes());
         mappingsByPath = new HashMap<>(parser.getMappingsByPath());
         rootIncludingNames = parser.getRootIncludingNames();
         version04AnalysisTypes = analyzers.listVersion04Types();
@@ -118,6 +120,7 @@ public final class Schema {
         analyzers = original.analyzers;
         version04AnalysisTypes = original.version04AnalysisTypes;
         root = original.root;
+        hiddenPaths = original.hiddenPaths;
         objects = original.objects;
         rootIncludingNames = original.rootIncludingNames;
         mappingsByPath = scope == null ? original.mappingsByPath : scope.getMappingsByPath();
@@ -574,6 +577,10 @@ public final class Schema {
 
     public List<String> getSourceExcludes() {
         return root.sourceExcludes();
+    }
+
+    HiddenPaths getHiddenPaths() {
+        return hiddenPaths;
     }
 
     public boolean hidesFields() {
