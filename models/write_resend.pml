@@ -14,6 +14,10 @@
  * key is revoked. Another request may delete the document at any time; an overwrite has the same rule. Also checked: the write is not sequenced after a delete
  * that followed that moment, nor a lease's duration after it. The write's request may first delete the document itself.
  *
+ * With CONTENTION (WriteTimeline, LeaseReservations), one transmission to one leader competes with WRITERS other requests for its
+ * document. They arrive and are sequenced at any time, in any order. Checked instead: the write replaces none that arrived after its
+ * abandonment, and it waits for at most two renewals unless its reservation expires.
+ *
  * Parameters: EPOCHS leaders; SENDS transmissions. The model assumes that a deadline on the leader's clock passes no
  * later than the gateway's timeout ends.
  *
@@ -29,7 +33,13 @@
  *   NO_LEASE_POSITION  a leader lets a valid lease recreate a document whose delete the gateway has not seen
  *   NO_LEASE_DEADLINE  a lease lasts from its arrival, so a delayed one is valid
  *   NO_DELETE_HISTORY  a request forgets the other request's tombstone once its own delete has replaced it
+ *   ONE_WAIT           a request that has waited for one write replaces the later ones
+ *   NO_ARRIVAL_HISTORY a write hides the later arrival of the write before it
+ *   NO_RESERVATION     a request that is overtaken again only waits again
  */
+#ifndef WRITERS
+#define WRITERS 3
+#endif
 #ifndef EPOCHS
 #define EPOCHS 3
 #endif
@@ -226,6 +236,71 @@ inline advance_gateway() {
   fi
 }
 
+#ifdef CONTENTION
+/* The leader's clock advances at each arrival, so an arrival of 0 has not happened. */
+typedef Writer { byte arrival; bool follows_abandonment; bool sequenced };
+Writer writers[WRITERS];
+byte now, latest_arrival;
+byte gateway_time, renewal_time, confirmed_time, awaited_time;  /* the leader's time that each has learned or needs */
+byte wait_count, reservation_time;
+bool reserved, reservation_expired, has_later_write;
+
+#define IS_BLOCKED(w) (reserved && writers[w].arrival > reservation_time)
+
+inline advance_writer(w) {
+  if
+  :: writers[w].arrival == 0 -> now++; writers[w].arrival = now; writers[w].follows_abandonment = abandoned
+  :: writers[w].arrival > 0 && !writers[w].sequenced && !IS_BLOCKED(w) ->
+     writers[w].sequenced = true;
+     has_later_write = has_later_write || writers[w].follows_abandonment;
+#ifdef NO_ARRIVAL_HISTORY
+     latest_arrival = writers[w].arrival
+#else
+     latest_arrival = (writers[w].arrival > latest_arrival -> writers[w].arrival : latest_arrival)
+#endif
+  :: else
+  fi
+}
+
+inline attempt_write() {
+  if
+#ifdef ONE_WAIT
+  :: latest_arrival <= confirmed_time || wait_count > 0 ->
+#else
+  :: latest_arrival <= confirmed_time ->
+#endif
+     assert(!has_later_write);
+     reported = SAVED;
+     reserved = false
+  :: else ->
+     wait_count++;
+     assert(wait_count <= 2 || reservation_expired);
+     awaited_time = (wait_count == 1 -> latest_arrival : now);
+#ifndef NO_RESERVATION
+     reserved = wait_count > 1;
+     reservation_time = now
+#endif
+  fi
+}
+
+active proctype Contention() {
+  byte w;
+  do
+  :: atomic {
+       if
+       :: choose(w, WRITERS - 1); advance_writer(w)
+       :: gateway_time = now
+       :: !abandoned -> renewal_time = gateway_time
+       :: confirmed_time = renewal_time
+       :: abandoned = true
+       :: reserved -> reserved = false; reservation_expired = true
+       :: reported == NONE && confirmed_time >= awaited_time -> attempt_write()
+       fi;
+       w = 0
+     }
+  od
+}
+#else
 active proctype System() {
   byte s, e, i;
   do
@@ -247,3 +322,4 @@ active proctype System() {
      }
   od
 }
+#endif

@@ -1,48 +1,44 @@
 package dev.tidemark.home.sequencer;
 
 import dev.tidemark.home.sequencer.PendingRequest.Item;
+import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteLease;
 import dev.tidemark.protocol.home.WriteOperation;
 
 /** Decides whether the {@link WriteLease} of a request lets an operation change its document, or whether it must wait for a renewal. */
-record LeaseRules(long gracePeriodNanos, WriteTimeline timeline) {
+record LeaseRules(long gracePeriodNanos, WriteTimeline timeline, LeaseReservations reservations) {
+    /** What an operation needs: a lease that ended less than {@code maxOverdueNanos} ago, and a renewal from {@code awaitedNanos} on. */
+    record Requirement(long maxOverdueNanos, long awaitedNanos) {
+        boolean isMetBy(PendingRequest request, long nowNanos) {
+            WriteLease lease = request.findLease();
+            return lease == null
+                    || (nowNanos - lease.deadlineNanos() < maxOverdueNanos
+                            && awaitedNanos <= request.getConfirmedNanos());
+        }
+    }
+
     /** {@code onlyIncrements} is whether the operation keeps the effect of every earlier write. */
-    boolean permitsWrite(Item item, boolean onlyIncrements, DocumentState current, long nowNanos) {
-        WriteLease lease = item.request().findLease();
-        if (lease == null) {
-            return true;
-        }
-        long overdueNanos = nowNanos - lease.deadlineNanos();
-        if (overdueNanos >= gracePeriodNanos) {
-            return false;
-        }
-        if (current.seqNo() <= lease.seqNo()) {
-            return true;
-        }
+    Requirement computeRequirement(
+            Item item, DocumentKey key, boolean onlyIncrements, DocumentState current) {
         PendingRequest request = item.request();
-        boolean deleted = current.kind() == DocumentState.Kind.DELETED;
-        boolean hasOwnRecord = request.hasEarlierRecord(item.index(), current.seqNo());
-        // Deletes are counted apart, so that a wait for a counter does not use up the wait for a delete.
-        OvertakingWrites overtaking = deleted ? request.getOvertakingDeletes() : request.getOvertakingChanges();
-        // Recorded for every operation, whose own record would hide this one from the later operations.
-        // A delete also counts if a short pause of the gateway has hidden the request's true arrival.
-        // Neither consecutive writes through two gateways nor concurrent writes in the order of one gateway need to
-        // wait.
-        long laterSeqNo = deleted ? current.seqNo() : timeline.findPossiblyLaterWrite(current.seqNo(), request.getId());
-        if (!hasOwnRecord && (deleted || laterSeqNo > request.getPrecedingSeqNo())) {
-            overtaking.recordWrite(laterSeqNo);
-        }
+        WriteLease lease = request.findLease();
         WriteOperation operation = item.getOperation();
         WriteCondition condition = operation.condition();
-        if (condition != null && condition.ordersWrite()) {
-            return true;
+        if (lease == null || current.seqNo() <= lease.seqNo() || (condition != null && condition.ordersWrite())) {
+            return new Requirement(gracePeriodNanos, WriteTimeline.NO_ARRIVAL);
         }
-        boolean overwrites = deleted ? operation.type() != WriteOperation.Type.DELETE : !onlyIncrements;
-        if (overwrites && overtaking.hasWriteAfter(lease.seqNo())) {
-            return overtaking.selectAwaitedSeqNo() <= lease.seqNo() && overdueNanos < 0;
-        }
-        return overdueNanos < 0 || hasOwnRecord;
+        boolean overwrites = current.kind() == DocumentState.Kind.DELETED
+                ? operation.type() != WriteOperation.Type.DELETE
+                : !onlyIncrements;
+        // The timeline overestimates the arrival of an evicted write, but no write has passed the reservation.
+        long awaitedNanos = overwrites
+                ? Math.min(
+                        timeline.findOvertakingNanos(request, current),
+                        reservations.getReservationNanos(key, request))
+                : WriteTimeline.NO_ARRIVAL;
+        return new Requirement(
+                request.hasEarlierRecord(item.index(), current.seqNo()) ? gracePeriodNanos : 0, awaitedNanos);
     }
 }

@@ -41,14 +41,15 @@ final class PendingRequest {
     private final WriteDelivery delivery;
     private final @Nullable IndexCondition indexCondition;
     private final long arrivalNanos;
-    private final long precedingSeqNo;
+    private final long startNanos;
     private final WriteResult[] results;
     private final CompletableFuture<List<WriteResult>> response = new CompletableFuture<>();
     private final long byteCount;
-    private final OvertakingWrites overtakingDeletes = new OvertakingWrites();
-    private final OvertakingWrites overtakingChanges = new OvertakingWrites();
     private volatile SourceChecks sourceChecks = SourceChecks.NONE_RECORDED;
     private @Nullable WriteLease lease;
+    private long confirmedNanos = WriteTimeline.NO_ARRIVAL;
+    private boolean waitedForLease;
+    private long leaseWaitNanos;
     private boolean timedOut;
     private boolean cancelled;
     private int takenCount;
@@ -66,12 +67,11 @@ final class PendingRequest {
             WriteDelivery delivery,
             List<WriteResult> committedResults,
             FlowHistory flow,
-            long arrivalNanos,
-            long precedingSeqNo) {
-        this.precedingSeqNo = precedingSeqNo;
+            long arrivalNanos) {
         this.flow = flow;
         this.delivery = delivery;
         lease = request.lease();
+        startNanos = lease == null ? arrivalNanos : lease.startNanos();
         operations = request.operations();
         tickRequested = request.tickRequested();
         priority = request.getPriority();
@@ -203,19 +203,37 @@ final class PendingRequest {
 
     void setLease(WriteLease renewed) {
         lease = renewed;
+        confirmedNanos = Math.max(confirmedNanos, renewed.startNanos());
     }
 
-    /** Returns a position through which every write preceded the request's arrival at its gateway. */
-    long getPrecedingSeqNo() {
-        return precedingSeqNo;
+    /** Returns a time after which the request reached its gateway, unless that gateway was paused. */
+    long getStartNanos() {
+        return startNanos;
     }
 
-    OvertakingWrites getOvertakingDeletes() {
-        return overtakingDeletes;
+    /** Returns a time after which a renewal found the request's clients connected, or {@link WriteTimeline#NO_ARRIVAL}. */
+    long getConfirmedNanos() {
+        return confirmedNanos;
     }
 
-    OvertakingWrites getOvertakingChanges() {
-        return overtakingChanges;
+    /** Returns whether the request has waited for a renewal before. */
+    boolean recordLeaseWait() {
+        boolean repeated = waitedForLease;
+        waitedForLease = true;
+        return repeated;
+    }
+
+    /** Returns how long the request has waited for renewals and for the {@link LeaseReservations} of others. */
+    long getLeaseWaitNanos() {
+        return leaseWaitNanos;
+    }
+
+    void addLeaseWaitNanos(long waitNanos) {
+        leaseWaitNanos += waitNanos;
+    }
+
+    boolean hasResult(int index) {
+        return results[index] != null;
     }
 
     /** Returns whether an operation before {@code index} has the record at {@code seqNo}. */

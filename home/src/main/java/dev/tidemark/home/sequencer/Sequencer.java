@@ -23,9 +23,13 @@ import dev.tidemark.protocol.home.WriteShape;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +113,8 @@ public final class Sequencer {
         }
     }
 
+    private record LeaseWait(long startNanos, BooleanSupplier condition) {}
+
     private final LeaderTerm term;
     private final Proposer proposer;
     private final DocumentReader store;
@@ -120,6 +126,8 @@ public final class Sequencer {
     private final RecentWrites recentWrites = new RecentWrites();
     private final WriteTimeline timeline = new WriteTimeline();
     private final DocumentReservations reservations = new DocumentReservations();
+    private final LeaseReservations leaseReservations = new LeaseReservations();
+    private final Map<PendingRequest, LeaseWait> leaseWaiters = new LinkedHashMap<>();
     private final LeaseRules leaseRules;
     private final WrittenPathRecorder pathRecorder;
     private final WritePreparer preparer;
@@ -130,6 +138,7 @@ public final class Sequencer {
     private long sliceBytes;
     private boolean paused;
     private boolean lowPriorityPollScheduled;
+    private boolean leasePollScheduled;
 
     /** The {@code store} must show every record of an earlier term. */
     public Sequencer(LeaderTerm term, Proposer proposer, DocumentReader store, FlowControl flowControl) {
@@ -144,7 +153,7 @@ public final class Sequencer {
                         + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
                 .toError());
         queues = new AdmissionQueues(flowControl, queueTimeout, timeoutResult, this::completeItem);
-        leaseRules = new LeaseRules(term.loop().scaleTimeout(WriteLease.GRACE_PERIOD.toNanos()), timeline);
+        leaseRules = new LeaseRules(term.loop().scaleTimeout(WriteLease.GRACE_PERIOD.toNanos()), timeline, leaseReservations);
         pathRecorder = new WrittenPathRecorder(proposer, term.loop());
         preparer = new WritePreparer(store, recentWrites);
         schema = new WriteSchema(proposer.getCatalog(), term.settings());
@@ -156,14 +165,12 @@ public final class Sequencer {
      */
     CompletableFuture<List<WriteResult>> executeWrites(
             WriteRequest writeRequest, WriteDelivery delivery, List<WriteResult> committedResults) {
-        WriteLease lease = writeRequest.lease();
         PendingRequest request = new PendingRequest(
                 writeRequest,
                 delivery,
                 committedResults,
                 queues.getFlow(WriteShape.ofOperations(writeRequest.operations())),
-                term.loop().getNanoTime(),
-                lease == null ? 0 : timeline.findSeqNoBefore(lease.startNanos()));
+                term.loop().getNanoTime());
         if (committedResults.isEmpty()) {
             checkWriteHold(writeRequest);
             queues.checkCapacity(request);
@@ -192,6 +199,7 @@ public final class Sequencer {
                 request.setLease(renewal.lease());
             }
         }
+        resumeLeaseWaiters();
     }
 
     /** Runs only on arrival: a hold does not apply to the requests that are in flight when it begins. */
@@ -374,6 +382,25 @@ public final class Sequencer {
             });
             return;
         }
+        if (key != null && leaseReservations.blocksWrite(key, item.request(), nowNanos)) {
+            releaseDocument(item);
+            deferExpensiveWrite(
+                    item,
+                    _ -> addLeaseWaiter(
+                            item.request(),
+                            () -> !leaseReservations.blocksWrite(
+                                    key, item.request(), term.loop().getNanoTime())));
+            return;
+        }
+        if (resolution instanceof Resolution.Changed change) {
+            LeaseRules.Requirement requirement =
+                    leaseRules.computeRequirement(item, change.key(), onlyIncrements, current);
+            if (!requirement.isMetBy(item.request(), nowNanos)) {
+                releaseDocument(item);
+                deferExpensiveWrite(item, operations -> awaitRenewal(item, operations, requirement));
+                return;
+            }
+        }
         switch (resolution) {
             case Resolution.Unchanged(WriteResult result) -> {
                 getQueue(item.request()).updateExpectedRecordBytes(item, mergedBytes);
@@ -397,19 +424,6 @@ public final class Sequencer {
             }
             case Resolution.StoreFailed _ ->
                 suspendRequest(item, _ -> term.loop().schedule(STORE_RETRY_DELAY, () -> resumeRequest(item.request())));
-            case Resolution.Changed _
-            when !leaseRules.permitsWrite(item, onlyIncrements, current, nowNanos) -> {
-                releaseDocument(item);
-                deferExpensiveWrite(
-                        item,
-                        _ -> resumeWhen(
-                                item.request(),
-                                () -> leaseRules.permitsWrite(
-                                        item,
-                                        onlyIncrements,
-                                        current,
-                                        term.loop().getNanoTime())));
-            }
             case Resolution.Changed change
             when change.cost().excessStepCount() > 0 && !flowControl.admitsExcessSteps() -> {
                 releaseDocument(item);
@@ -438,7 +452,7 @@ public final class Sequencer {
                 queues.chargeShare(share, cost);
                 flowControl.chargeExcessSteps(record.seqNo(), change.cost().excessStepCount());
                 recentWrites.addState(change.key(), state);
-                timeline.recordWrite(record.seqNo(), item.request(), nowNanos);
+                timeline.recordWrite(record.seqNo(), item.request(), current);
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.markDeltaExpansion(change.attributes());
@@ -449,6 +463,53 @@ public final class Sequencer {
                         .updateExpectedRecordBytes(item, Math.max(change.cost().weightedBytes(), copiedBytes));
                 completeItem(item, result);
             }
+        }
+    }
+
+    /** The first wait reserves nothing, so a gateway that renews no lease delays no other request. */
+    private void awaitRenewal(Item item, List<WriteOperation> operations, LeaseRules.Requirement requirement) {
+        PendingRequest request = item.request();
+        long nowNanos = term.loop().getNanoTime();
+        boolean reserves = request.recordLeaseWait() && requirement.awaitedNanos() > request.getConfirmedNanos();
+        if (reserves) {
+            leaseReservations.reserveDocuments(item, operations, refreshSchema(), nowNanos);
+        }
+        // A renewal from after the reservation suffices for all of the operations.
+        LeaseRules.Requirement awaited =
+                reserves ? new LeaseRules.Requirement(requirement.maxOverdueNanos(), nowNanos) : requirement;
+        addLeaseWaiter(request, () -> awaited.isMetBy(request, term.loop().getNanoTime()));
+    }
+
+    /** Resumes {@code request} once {@code condition} on a renewal or a reservation holds, or it is cancelled or has timed out. */
+    private void addLeaseWaiter(PendingRequest request, BooleanSupplier condition) {
+        leaseWaiters.put(request, new LeaseWait(term.loop().getNanoTime(), condition));
+        scheduleLeasePoll();
+    }
+
+    private void scheduleLeasePoll() {
+        if (!leasePollScheduled && !leaseWaiters.isEmpty() && !proposer.isStopped()) {
+            leasePollScheduled = true;
+            term.loop().schedule(SUSPENSION_POLL_INTERVAL, () -> {
+                leasePollScheduled = false;
+                resumeLeaseWaiters();
+                scheduleLeasePoll();
+            });
+        }
+    }
+
+    /** Resumes them in the order of their arrival, so that fewer overtake each other. Must not run within the serial step. */
+    private void resumeLeaseWaiters() {
+        long nowNanos = term.loop().getNanoTime();
+        List<PendingRequest> requests = leaseWaiters.entrySet().stream()
+                .filter(entry -> entry.getValue().condition().getAsBoolean()
+                        || entry.getKey().isCancelled()
+                        || isOverdue(entry.getKey(), nowNanos))
+                .map(Map.Entry::getKey)
+                .sorted(Comparator.comparingLong(PendingRequest::getArrivalNanos))
+                .toList();
+        for (PendingRequest request : requests) {
+            request.addLeaseWaitNanos(nowNanos - Objects.requireNonNull(leaseWaiters.remove(request)).startNanos());
+            resumeRequest(request);
         }
     }
 
@@ -480,14 +541,14 @@ public final class Sequencer {
     }
 
     private void resumeRequest(PendingRequest request) {
-        if (request.getPriority() == WritePriority.LOW && reservations.isOwner(request)) {
-            // Normal writes may wait for the reserved document, so its operation must not wait in the low-priority
-            // queue.
+        boolean lowPriority = request.getPriority() == WritePriority.LOW;
+        if ((lowPriority && reservations.isOwner(request)) || leaseReservations.isOwner(request)) {
+            // Normal writes may wait for the reserved document, so its operation must not wait in a long queue.
             Item item = request.takeItem();
             if (isOverdue(request, term.loop().getNanoTime())) {
                 completeItem(item, timeoutResult);
             } else {
-                addSlice(new Slice(Share.GUARANTEED, new ArrayDeque<>(List.of(item))));
+                addSlice(new Slice(lowPriority ? Share.GUARANTEED : Share.NORMAL, new ArrayDeque<>(List.of(item))));
             }
         }
         if (request.getUntakenCount() > 0) {
@@ -556,8 +617,12 @@ public final class Sequencer {
     }
 
     private void respondAfterCommit(PendingRequest request) {
+        if (leaseReservations.releaseDocuments(request)) {
+            term.loop().execute(this::resumeLeaseWaiters);
+        }
         recordLatency(sequenceLatency, request);
-        if (term.loop().getNanoTime() - request.getArrivalNanos() > MIN_QUEUED_DURATION.toNanos()) {
+        // A wait for a lease shows no lack of capacity, and must not make a gateway lower the writer's priority.
+        if (term.loop().getNanoTime() - request.getArrivalNanos() - request.getLeaseWaitNanos() > MIN_QUEUED_DURATION.toNanos()) {
             getQueue(request).recordDelay();
         }
         if (request.isTickRequested()) {

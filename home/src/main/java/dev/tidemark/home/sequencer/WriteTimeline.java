@@ -1,66 +1,78 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.protocol.home.WriteLease;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
-/** When the recent writes of this term were sequenced, to the millisecond, and by which requests. Confined to the event loop. */
+/**
+ * When the requests of the recent writes of this term arrived. A client sends a write before it arrives, so a lease from after the arrival
+ * proves that the write did not follow the abandonment of the lease's request. Confined to the event loop.
+ */
 final class WriteTimeline {
-    private static final long NANOS_PER_MILLISECOND = 1_000_000;
+    static final long NO_ARRIVAL = Long.MIN_VALUE;
 
-    /** The position of a lease is usually at most a second old, so older times add nothing to it. */
+    /** The position of a lease is usually at most a second old, so older writes add nothing to it. */
     private static final int MAX_ENTRY_COUNT = 2_000;
-
-    private final NavigableMap<Long, Long> lastSeqNosByMillisecond = new TreeMap<>();
 
     private final NavigableMap<Long, Run> runsByFirstSeqNo = new TreeMap<>();
 
-    /** Consecutive writes of one request, which may hide the write at {@code overtakingSeqNo} that had overtaken it. */
-    private record Run(UUID requestId, long overtakingSeqNo) {}
+    /** An upper bound for the writes that precede every run. */
+    private Run evictedRun = new Run(new UUID(0, 0), NO_ARRIVAL, NO_ARRIVAL);
 
-    void recordWrite(long seqNo, PendingRequest request, long nanoTime) {
+    /**
+     * Consecutive writes of one request. Each hides the earlier writes to its document, so the times include those.
+     *
+     * @param latestArrivalNanos the latest arrival of any request that has written the document
+     * @param overtakingNanos the same, but only of those that may have been sent after {@code requestId}
+     */
+    private record Run(UUID requestId, long latestArrivalNanos, long overtakingNanos) {}
+
+    /** Records the write of {@code request} at {@code seqNo}, which replaces {@code previous}. */
+    void recordWrite(long seqNo, PendingRequest request, DocumentState previous) {
         Run run = new Run(
                 request.getId(),
-                Math.max(
-                        request.getOvertakingChanges().getLastSeqNo(),
-                        request.getOvertakingDeletes().getLastSeqNo()));
+                Math.max(request.getArrivalNanos(), findRun(previous.seqNo()).latestArrivalNanos()),
+                findOvertakingNanos(request, previous));
         if (!run.equals(findRun(seqNo))) {
             runsByFirstSeqNo.put(seqNo, run);
             if (runsByFirstSeqNo.size() > MAX_ENTRY_COUNT) {
-                runsByFirstSeqNo.pollFirstEntry();
+                evictRun(Objects.requireNonNull(runsByFirstSeqNo.pollFirstEntry()).getValue());
             }
         }
-        lastSeqNosByMillisecond.put(Math.floorDiv(nanoTime, NANOS_PER_MILLISECOND), seqNo);
-        if (lastSeqNosByMillisecond.size() > MAX_ENTRY_COUNT) {
-            lastSeqNosByMillisecond.pollFirstEntry();
-        }
+    }
+
+    private void evictRun(Run run) {
+        long arrivalNanos = Math.max(evictedRun.latestArrivalNanos(), run.latestArrivalNanos());
+        evictedRun = new Run(evictedRun.requestId(), arrivalNanos, arrivalNanos);
     }
 
     /**
-     * Returns {@code seqNo}, unless its write belongs to a request that the sender of {@code requestId} sent earlier. Then returns the
-     * position of the write that had overtaken that request, or 0.
+     * Returns the latest arrival of a request that has contributed to {@code current} and may have been sent after {@code request}, or
+     * {@link #NO_ARRIVAL}. So neither consecutive writes through two gateways nor concurrent writes in the order of one gateway count.
      */
-    long findPossiblyLaterWrite(long seqNo, UUID requestId) {
-        Run run = findRun(seqNo);
-        if (run == null
-                || run.requestId().getMostSignificantBits() != requestId.getMostSignificantBits()
-                || run.requestId().getLeastSignificantBits() >= requestId.getLeastSignificantBits()) {
-            return seqNo;
+    long findOvertakingNanos(PendingRequest request, DocumentState current) {
+        Run run = findRun(current.seqNo());
+        UUID requestId = request.getId();
+        if (run.requestId().equals(requestId)) {
+            return run.overtakingNanos();
         }
-        return run.overtakingSeqNo();
+        WriteLease lease = request.findLease();
+        // A delete also counts if a short pause of the gateway has hidden the request's true start.
+        if (current.kind() == DocumentState.Kind.DELETED && lease != null && current.seqNo() > lease.seqNo()) {
+            return run.latestArrivalNanos();
+        }
+        boolean sentEarlier = run.requestId().getMostSignificantBits() == requestId.getMostSignificantBits()
+                && run.requestId().getLeastSignificantBits() < requestId.getLeastSignificantBits();
+        long arrivalNanos = sentEarlier ? run.overtakingNanos() : run.latestArrivalNanos();
+        return arrivalNanos > request.getStartNanos() ? arrivalNanos : NO_ARRIVAL;
     }
 
-    private @Nullable Run findRun(long seqNo) {
+    private Run findRun(long seqNo) {
         Map.Entry<Long, Run> entry = runsByFirstSeqNo.floorEntry(seqNo);
-        return entry == null ? null : entry.getValue();
-    }
-
-    /** Returns a position through which every write was sequenced before {@code nanoTime}, or 0. */
-    long findSeqNoBefore(long nanoTime) {
-        Map.Entry<Long, Long> entry =
-                lastSeqNosByMillisecond.lowerEntry(Math.floorDiv(nanoTime, NANOS_PER_MILLISECOND));
-        return entry == null ? 0 : entry.getValue();
+        return entry == null ? evictedRun : entry.getValue();
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
@@ -14,6 +13,7 @@ import dev.tidemark.protocol.home.WriteSender;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -138,17 +138,49 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         home.simulation.runFor(Duration.ofSeconds(3));
         var response = sendWrites(false, Writes.createUpdate("a", "{'doc':{'state':'sold'}}"));
 
-        for (int round = 0; round < 16; round++) {
-            var increment = home.send(new WriteRequest(List.of(INCREMENT)));
-            home.simulation.runFor(Duration.ofMillis(50));
-            assertThat(increment).isDone();
-        }
+        // The update takes a round trip and two renewals, and the counter waits for the second of those.
+        incrementDocument(20, Duration.ofMillis(400));
 
         assertThat(response).isDone();
-        assertThat(home.getLastSource()).isEqualTo("{'views':16,'state':'sold'}");
+        assertThat(home.getLastSource()).isEqualTo("{'views':20,'state':'sold'}");
     }
 
-    /** An expected failure: a request waits for only one write. Once it passes, keep only the inner assertion. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4, 6, 8})
+    void endsAReservationWithTheLeaseOfAFailedGateway(int roundCount) {
+        oneWayDelay = Duration.ofMillis(125);
+        home.simulation.runFor(Duration.ofSeconds(3));
+        var _ = sendWrites(false, OPEN);
+        home.simulation.schedule(Duration.ofMillis(50L * roundCount).toNanos(), () -> gatewayFailed = true);
+
+        incrementDocument(60, Duration.ofMillis(250));
+
+        assertThat(home.getLastSource()).isEqualTo("{'views':60}");
+    }
+
+    @Test
+    void limitsTheReservationsOfAGatewayOnASlowRoute() {
+        oneWayDelay = Duration.ofMillis(1500);
+        var _ = sendWrites(false, Writes.createUpdate("a", "{'doc':{'state':'sold'}}"));
+
+        incrementDocument(400, Duration.ofMillis(2100));
+
+        assertThat(home.getLastSource()).contains("'views':400");
+    }
+
+    /** Sends an increment at home every 50 ms, and asserts that each takes at most {@code maxLatency}. */
+    private void incrementDocument(int roundCount, Duration maxLatency) {
+        List<CompletableFuture<Duration>> latencies = new ArrayList<>();
+        for (int round = 0; round < roundCount; round++) {
+            long startNanos = home.clientContext.loop().getNanoTime();
+            latencies.add(home.send(new WriteRequest(List.of(INCREMENT)))
+                    .thenApply(_ -> Duration.ofNanos(home.clientContext.loop().getNanoTime() - startNanos)));
+            home.simulation.runFor(Duration.ofMillis(50));
+        }
+        assertThat(latencies)
+                .allSatisfy(latency -> assertThat(home.awaitResponse(latency)).isLessThanOrEqualTo(maxLatency));
+    }
+
     @Test
     void replacesNoWriteAfterWaitingForAnotherWrite() {
         oneWayDelay = Duration.ofMillis(125);
@@ -162,12 +194,9 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         home.write(SOLD);
         home.simulation.runFor(Duration.ofSeconds(20));
 
-        String source = home.getLastSource();
-        assertThatThrownBy(() -> assertThat(source).isEqualTo("{'state':'sold'}"))
-                .isInstanceOf(AssertionError.class);
+        assertThat(home.getLastSource()).isEqualTo("{'state':'sold'}");
     }
 
-    /** An expected failure: a request waits for only one delete. Once it passes, keep only the inner assertion. */
     @Test
     void recreatesNoDocumentAfterWaitingForAnotherDelete() {
         oneWayDelay = Duration.ofMillis(125);
@@ -185,8 +214,7 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
                 .filter(record -> record.id().equals("a"))
                 .toList()
                 .getLast();
-        assertThatThrownBy(() -> assertThat(lastRecord).isInstanceOf(DocumentRecord.Delete.class))
-                .isInstanceOf(AssertionError.class);
+        assertThat(lastRecord).isInstanceOf(DocumentRecord.Delete.class);
     }
 
     private String overtakeAbandonedWrite(Duration delay) {
@@ -287,6 +315,22 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         assertThat(home.awaitResponse(editResponse))
                 .map(WriteResult::getHttpStatus)
                 .containsExactly(201, 200, 200, 201);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesAContendedDocumentOnlyAfterARenewal(boolean failsGateway) {
+        oneWayDelay = Duration.ofMillis(125);
+        home.simulation.runFor(Duration.ofSeconds(3));
+        var response = sendWrites(false, INCREMENT, DELETE, OPEN);
+        gatewayFailed = failsGateway;
+
+        home.write(INCREMENT);
+
+        assertThat(home.awaitResponse(response))
+                .map(WriteResult::getHttpStatus)
+                .isEqualTo(failsGateway ? List.of(200, 429, 429) : List.of(200, 200, 201));
+        assertThat(home.getLastSource()).isEqualTo(failsGateway ? "{'views':2}" : "{'state':'open'}");
     }
 
     @Test

@@ -9,9 +9,10 @@ import java.util.List;
  *
  * @param epochId the leader to which {@code seqNo} and the times refer
  * @param seqNo a position that the sender knew when it made the statement
- * @param startNanos the requests reached the sender after this time, so a write that was sequenced before it has not overtaken them
- * @param deadlineNanos until then, the requests may change documents written after {@code seqNo}, but replacing the first such write
- *     needs a later lease
+ * @param startNanos the request reached the sender after this time; in a renewal, the sender made the statement after it. A write that
+ *     reached the leader before it has not overtaken the requests.
+ * @param deadlineNanos until then, the requests may change documents written after {@code seqNo}, but replacing a write that has
+ *     overtaken them needs a later lease
  */
 public record WriteLease(long epochId, long seqNo, long startNanos, long deadlineNanos) {
     /** For this long after {@code deadlineNanos}, the requests may still change documents that have had no write after {@code seqNo}. */
