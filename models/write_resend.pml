@@ -15,7 +15,7 @@
  * that followed that moment, nor a lease's duration after it. The write's request may first delete the document itself.
  *
  * With CONTENTION (WriteTimeline, LeaseReservations), one transmission to one leader competes with WRITERS other requests for its
- * document. They arrive and are sequenced at any time, in any order. Checked instead: the write replaces none that arrived after its
+ * document. They arrive and are sequenced at any time, in any order, with a record or as a no-op. Checked instead: the write replaces none that arrived after its
  * abandonment, and it waits for at most two renewals unless its reservation expires.
  *
  * Parameters: EPOCHS leaders; SENDS transmissions. The model assumes that a deadline on the leader's clock passes no
@@ -35,6 +35,7 @@
  *   NO_DELETE_HISTORY  a request forgets the other request's tombstone once its own delete has replaced it
  *   ONE_WAIT           a request that has waited for one write replaces the later ones
  *   NO_ARRIVAL_HISTORY a write hides the later arrival of the write before it
+ *   NO_NO_OP_HISTORY   a no-op leaves no trace
  *   NO_RESERVATION     a request that is overtaken again only waits again
  */
 #ifndef WRITERS
@@ -255,6 +256,8 @@ inline advance_writer(w) {
      has_later_write = has_later_write || writers[w].follows_abandonment;
 #ifdef NO_ARRIVAL_HISTORY
      latest_arrival = writers[w].arrival
+#elif defined(NO_NO_OP_HISTORY)
+     latest_arrival = (w > 0 && writers[w].arrival > latest_arrival -> writers[w].arrival : latest_arrival)  /* 0 is the no-op */
 #else
      latest_arrival = (writers[w].arrival > latest_arrival -> writers[w].arrival : latest_arrival)
 #endif

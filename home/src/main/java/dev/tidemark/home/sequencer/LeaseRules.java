@@ -20,25 +20,28 @@ record LeaseRules(long gracePeriodNanos, WriteTimeline timeline, LeaseReservatio
     }
 
     /** {@code onlyIncrements} is whether the operation keeps the effect of every earlier write. */
-    Requirement computeRequirement(
-            Item item, DocumentKey key, boolean onlyIncrements, DocumentState current) {
+    Requirement computeRequirement(Item item, DocumentKey key, boolean onlyIncrements, DocumentState current) {
         PendingRequest request = item.request();
         WriteLease lease = request.findLease();
         WriteOperation operation = item.getOperation();
         WriteCondition condition = operation.condition();
-        if (lease == null || current.seqNo() <= lease.seqNo() || (condition != null && condition.ordersWrite())) {
+        if (lease == null || (condition != null && condition.ordersWrite())) {
             return new Requirement(gracePeriodNanos, WriteTimeline.NO_ARRIVAL);
         }
+        boolean changed = current.seqNo() > lease.seqNo();
+        long maxOverdueNanos =
+                changed && !request.hasEarlierRecord(item.index(), current.seqNo()) ? 0 : gracePeriodNanos;
         boolean overwrites = current.kind() == DocumentState.Kind.DELETED
                 ? operation.type() != WriteOperation.Type.DELETE
                 : !onlyIncrements;
-        // The timeline overestimates the arrival of an evicted write, but no write has passed the reservation.
-        long awaitedNanos = overwrites
-                ? Math.min(
-                        timeline.findOvertakingNanos(request, current),
-                        reservations.getReservationNanos(key, request))
-                : WriteTimeline.NO_ARRIVAL;
+        if (!overwrites) {
+            return new Requirement(maxOverdueNanos, WriteTimeline.NO_ARRIVAL);
+        }
+        long overtakingNanos = Math.max(
+                changed ? timeline.findOvertakingNanos(request, current) : WriteTimeline.NO_ARRIVAL,
+                timeline.findOvertakingNoOpNanos(request, key));
+        // The timeline overestimates the arrival of an evicted write, but no later request has passed the reservation.
         return new Requirement(
-                request.hasEarlierRecord(item.index(), current.seqNo()) ? gracePeriodNanos : 0, awaitedNanos);
+                maxOverdueNanos, Math.min(overtakingNanos, reservations.getReservationNanos(key, request)));
     }
 }

@@ -153,7 +153,8 @@ public final class Sequencer {
                         + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
                 .toError());
         queues = new AdmissionQueues(flowControl, queueTimeout, timeoutResult, this::completeItem);
-        leaseRules = new LeaseRules(term.loop().scaleTimeout(WriteLease.GRACE_PERIOD.toNanos()), timeline, leaseReservations);
+        leaseRules = new LeaseRules(
+                term.loop().scaleTimeout(WriteLease.GRACE_PERIOD.toNanos()), timeline, leaseReservations);
         pathRecorder = new WrittenPathRecorder(proposer, term.loop());
         preparer = new WritePreparer(store, recentWrites);
         schema = new WriteSchema(proposer.getCatalog(), term.settings());
@@ -403,6 +404,9 @@ public final class Sequencer {
         }
         switch (resolution) {
             case Resolution.Unchanged(WriteResult result) -> {
+                if (key != null && result.outcome() == WriteResult.Outcome.NOOP) {
+                    timeline.recordNoOp(key, item.request());
+                }
                 getQueue(item.request()).updateExpectedRecordBytes(item, mergedBytes);
                 completeItem(item, result);
             }
@@ -508,7 +512,8 @@ public final class Sequencer {
                 .sorted(Comparator.comparingLong(PendingRequest::getArrivalNanos))
                 .toList();
         for (PendingRequest request : requests) {
-            request.addLeaseWaitNanos(nowNanos - Objects.requireNonNull(leaseWaiters.remove(request)).startNanos());
+            request.addLeaseWaitNanos(nowNanos
+                    - Objects.requireNonNull(leaseWaiters.remove(request)).startNanos());
             resumeRequest(request);
         }
     }
@@ -622,7 +627,8 @@ public final class Sequencer {
         }
         recordLatency(sequenceLatency, request);
         // A wait for a lease shows no lack of capacity, and must not make a gateway lower the writer's priority.
-        if (term.loop().getNanoTime() - request.getArrivalNanos() - request.getLeaseWaitNanos() > MIN_QUEUED_DURATION.toNanos()) {
+        if (term.loop().getNanoTime() - request.getArrivalNanos() - request.getLeaseWaitNanos()
+                > MIN_QUEUED_DURATION.toNanos()) {
             getQueue(request).recordDelay();
         }
         if (request.isTickRequested()) {

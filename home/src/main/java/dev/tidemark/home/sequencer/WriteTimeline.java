@@ -1,10 +1,13 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.protocol.home.WriteLease;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -18,10 +21,16 @@ final class WriteTimeline {
     /** The position of a lease is usually at most a second old, so older writes add nothing to it. */
     private static final int MAX_ENTRY_COUNT = 2_000;
 
+    private static final int MAX_NO_OP_COUNT = 16_384;
+    private static final UUID NO_REQUEST_ID = new UUID(0, 0);
+
     private final NavigableMap<Long, Run> runsByFirstSeqNo = new TreeMap<>();
 
-    /** An upper bound for the writes that precede every run. */
-    private Run evictedRun = new Run(new UUID(0, 0), NO_ARRIVAL, NO_ARRIVAL);
+    /** A no-op has no position. A hash bounds the memory, and a collision only causes a wait. */
+    private final SequencedMap<Integer, Run> noOpsByKeyHash = new LinkedHashMap<>();
+
+    private Run evictedRuns = new Run(NO_REQUEST_ID, NO_ARRIVAL, NO_ARRIVAL);
+    private Run evictedNoOps = evictedRuns;
 
     /**
      * Consecutive writes of one request. Each hides the earlier writes to its document, so the times include those.
@@ -29,50 +38,72 @@ final class WriteTimeline {
      * @param latestArrivalNanos the latest arrival of any request that has written the document
      * @param overtakingNanos the same, but only of those that may have been sent after {@code requestId}
      */
-    private record Run(UUID requestId, long latestArrivalNanos, long overtakingNanos) {}
+    private record Run(UUID requestId, long latestArrivalNanos, long overtakingNanos) {
+        /** Neither consecutive writes through two gateways nor concurrent writes in the order of one gateway overtake {@code request}. */
+        long computeOvertakingNanos(PendingRequest request) {
+            UUID otherId = request.getId();
+            if (requestId.equals(otherId)) {
+                return overtakingNanos;
+            }
+            boolean sentEarlier = requestId.getMostSignificantBits() == otherId.getMostSignificantBits()
+                    && requestId.getLeastSignificantBits() < otherId.getLeastSignificantBits();
+            long arrivalNanos = sentEarlier ? overtakingNanos : latestArrivalNanos;
+            return arrivalNanos > request.getStartNanos() ? arrivalNanos : NO_ARRIVAL;
+        }
+
+        Run createSuccessor(PendingRequest request, long successorOvertakingNanos) {
+            return new Run(
+                    request.getId(), Math.max(request.getArrivalNanos(), latestArrivalNanos), successorOvertakingNanos);
+        }
+
+        Run createUpperBound(Run other) {
+            long arrivalNanos = Math.max(latestArrivalNanos, other.latestArrivalNanos);
+            return new Run(NO_REQUEST_ID, arrivalNanos, arrivalNanos);
+        }
+    }
 
     /** Records the write of {@code request} at {@code seqNo}, which replaces {@code previous}. */
     void recordWrite(long seqNo, PendingRequest request, DocumentState previous) {
-        Run run = new Run(
-                request.getId(),
-                Math.max(request.getArrivalNanos(), findRun(previous.seqNo()).latestArrivalNanos()),
-                findOvertakingNanos(request, previous));
+        Run run = findRun(previous.seqNo()).createSuccessor(request, findOvertakingNanos(request, previous));
         if (!run.equals(findRun(seqNo))) {
             runsByFirstSeqNo.put(seqNo, run);
             if (runsByFirstSeqNo.size() > MAX_ENTRY_COUNT) {
-                evictRun(Objects.requireNonNull(runsByFirstSeqNo.pollFirstEntry()).getValue());
+                evictedRuns = evictedRuns.createUpperBound(Objects.requireNonNull(runsByFirstSeqNo.pollFirstEntry())
+                        .getValue());
             }
         }
     }
 
-    private void evictRun(Run run) {
-        long arrivalNanos = Math.max(evictedRun.latestArrivalNanos(), run.latestArrivalNanos());
-        evictedRun = new Run(evictedRun.requestId(), arrivalNanos, arrivalNanos);
+    /** Records an update that is confirmed without a record, because its document already has its content. */
+    void recordNoOp(DocumentKey key, PendingRequest request) {
+        Run previous = noOpsByKeyHash.getOrDefault(key.hashCode(), evictedNoOps);
+        noOpsByKeyHash.putLast(
+                key.hashCode(), previous.createSuccessor(request, previous.computeOvertakingNanos(request)));
+        if (noOpsByKeyHash.size() > MAX_NO_OP_COUNT) {
+            evictedNoOps = evictedNoOps.createUpperBound(
+                    Objects.requireNonNull(noOpsByKeyHash.pollFirstEntry()).getValue());
+        }
     }
 
-    /**
-     * Returns the latest arrival of a request that has contributed to {@code current} and may have been sent after {@code request}, or
-     * {@link #NO_ARRIVAL}. So neither consecutive writes through two gateways nor concurrent writes in the order of one gateway count.
-     */
+    /** Returns the latest arrival of a request that has contributed to {@code current} and may have been sent after {@code request}, or {@link #NO_ARRIVAL}. */
     long findOvertakingNanos(PendingRequest request, DocumentState current) {
         Run run = findRun(current.seqNo());
-        UUID requestId = request.getId();
-        if (run.requestId().equals(requestId)) {
-            return run.overtakingNanos();
-        }
         WriteLease lease = request.findLease();
         // A delete also counts if a short pause of the gateway has hidden the request's true start.
-        if (current.kind() == DocumentState.Kind.DELETED && lease != null && current.seqNo() > lease.seqNo()) {
-            return run.latestArrivalNanos();
-        }
-        boolean sentEarlier = run.requestId().getMostSignificantBits() == requestId.getMostSignificantBits()
-                && run.requestId().getLeastSignificantBits() < requestId.getLeastSignificantBits();
-        long arrivalNanos = sentEarlier ? run.overtakingNanos() : run.latestArrivalNanos();
-        return arrivalNanos > request.getStartNanos() ? arrivalNanos : NO_ARRIVAL;
+        boolean unknownDelete = current.kind() == DocumentState.Kind.DELETED
+                && lease != null
+                && current.seqNo() > lease.seqNo()
+                && !run.requestId().equals(request.getId());
+        return unknownDelete ? run.latestArrivalNanos() : run.computeOvertakingNanos(request);
+    }
+
+    /** As {@link #findOvertakingNanos}, for the no-ops on the document of {@code key}. */
+    long findOvertakingNoOpNanos(PendingRequest request, DocumentKey key) {
+        return noOpsByKeyHash.getOrDefault(key.hashCode(), evictedNoOps).computeOvertakingNanos(request);
     }
 
     private Run findRun(long seqNo) {
         Map.Entry<Long, Run> entry = runsByFirstSeqNo.floorEntry(seqNo);
-        return entry == null ? evictedRun : entry.getValue();
+        return entry == null ? evictedRuns : entry.getValue();
     }
 }

@@ -74,8 +74,8 @@ class WriteContentionTest {
                             incrementIndexes.add(operations.size());
                             yield Writes.createUpdate(id, "{'script':'ctx._source.views++'}");
                         }
-                        case 3 -> Writes.createUpdate(id, "{'doc':{'price':" + random.nextInt() + "}}");
-                        default -> Writes.createIndexWrite(id, "{'views':0,'price':" + random.nextInt() + "}");
+                        case 3 -> Writes.createUpdate(id, "{'doc':{'price':" + random.nextInt(2) + "}}");
+                        default -> Writes.createIndexWrite(id, "{'views':0,'price':" + random.nextInt(2) + "}");
                     });
         }
 
@@ -120,7 +120,9 @@ class WriteContentionTest {
             assertThat(writes)
                     .as("writes that followed the disconnect, but precede %s", write.getResult())
                     .noneMatch(other -> other.call.startNanos > write.call.disconnectNanos
-                            && other.getOperation().id().equals(write.getOperation().id())
+                            && other.getOperation()
+                                    .id()
+                                    .equals(write.getOperation().id())
                             && other.getResult().error() == null
                             && other.getResult().seqNo() < write.getResult().seqNo());
         }

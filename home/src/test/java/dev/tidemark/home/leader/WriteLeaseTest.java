@@ -217,6 +217,40 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         assertThat(lastRecord).isInstanceOf(DocumentRecord.Delete.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20_000})
+    void replacesNoLaterUpdateThatChangedNothing(int otherNoOpCount) {
+        WriteOperation sale = Writes.createUpdate("a", "{'doc':{'state':'sold'}}");
+        WriteOperation[] otherUpdates = IntStream.range(0, otherNoOpCount)
+                .mapToObj(number -> Writes.createUpdate("id" + number, "{'doc':{},'doc_as_upsert':true}"))
+                .toArray(WriteOperation[]::new);
+        home.write(SOLD);
+        home.write(otherUpdates);
+        home.simulation.runFor(Duration.ofSeconds(2));
+        writeDelay = Duration.ofMillis(900);
+        var response = sendWrites(false, OPEN);
+        gatewayFailed = true;
+
+        assertThat(home.write(sale).getFirst().outcome()).isEqualTo(WriteResult.Outcome.NOOP);
+        assertThat(home.write(otherUpdates)).allMatch(result -> result.outcome() == WriteResult.Outcome.NOOP);
+
+        assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(429);
+    }
+
+    @Test
+    void needsNoRenewalAfterItsOwnOrAnEarlierUpdateThatChangedNothing() {
+        WriteOperation noOp = Writes.createUpdate("a", "{'doc':{'views':0}}");
+        home.write(noOp);
+        home.simulation.runFor(Duration.ofMillis(20));
+        writeDelay = Duration.ofMillis(20);
+        var _ = sendWrites(false, noOp);
+        writeDelay = Duration.ofMillis(50);
+        var response = sendWrites(false, noOp, SOLD);
+        gatewayFailed = true;
+
+        assertThat(home.awaitResponse(response)).map(WriteResult::hasRecord).containsExactly(false, true);
+    }
+
     private String overtakeAbandonedWrite(Duration delay) {
         writeDelay = delay;
         var _ = sendWrites(false, OPEN);
