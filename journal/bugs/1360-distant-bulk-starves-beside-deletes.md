@@ -10,6 +10,6 @@
 
 **Rejected.** Answering such an item as if it had preceded the delete. It would have no `_seq_no`, and would not be in the change feed.
 
-**Cost.** Such a request has the remainder of 1010, about 100 ms, for deletes too.
+**Cost.** Such a request could recreate a document for about 100 ms after it was abandoned. A [reservation](1010-abandoned-bulk-revives-deleted.md#a-request-that-is-overtaken-twice) has since replaced this rule.
 
 **Test.** `WriteLeaseTest.waitsOnceForTheDeletesThatOvertakeABulk`.

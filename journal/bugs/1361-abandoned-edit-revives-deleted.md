@@ -7,7 +7,7 @@
 **Cause.** A delete needs no lease from after another request's tombstone. The abandoned delete replaced that tombstone with its own, and `LeaseRules` exempted the index operation, because it followed a record of its own request.
 
 **Fix.** Every operation records in its request the overtaking tombstone that it finds. An operation that recreates a document waits for a lease from after it, whichever tombstone is now the latest.
-A request still waits only once ([1360](1360-distant-bulk-starves-beside-deletes.md)), so the remainder of 1010 applies to these bulks too.
+`WriteTimeline` now carries that tombstone forward with each write to the document.
 
 **Rejected.** Making the delete itself wait. A bulk of only deletes would pay a round trip, and a delete would use up the request's one wait.
 
