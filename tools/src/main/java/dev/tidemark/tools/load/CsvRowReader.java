@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,10 @@ final class CsvRowReader implements RowReader {
         if (cells == null) {
             return null;
         }
+        if (isReorderedHeader(cells)) {
+            throw new IOException("line " + lineNumber + ": the header is repeated in another order, " + cells
+                    + "; load the rows from this line on from a file of their own");
+        }
         if (isTotalsRow(cells)) {
             return new Row.Rejected(lineNumber, "expected a document, got a row of totals: " + cells);
         }
@@ -110,6 +115,19 @@ final class CsvRowReader implements RowReader {
             }
         }
         return new Row.Parsed(lineNumber, fields);
+    }
+
+    /** Ignores case. The rows below such a header would be read with the wrong columns. */
+    private boolean isReorderedHeader(List<String> cells) {
+        return cells.size() == headerCells.size()
+                && cells.stream().allMatch(cell -> containsIgnoringCase(headerCells, cell))
+                && headerCells.stream().allMatch(name -> containsIgnoringCase(cells, name))
+                && IntStream.range(0, cells.size())
+                        .anyMatch(index -> !cells.get(index).equalsIgnoreCase(headerCells.get(index)));
+    }
+
+    private static boolean containsIgnoringCase(List<String> cells, String text) {
+        return cells.stream().anyMatch(text::equalsIgnoreCase);
     }
 
     /** Returns whether the first filled cell is a label such as "Total", and no other cell has a word. */

@@ -245,6 +245,12 @@ class DocumentReaderTest {
     }
 
     @Test
+    void stopsAtAHeaderInAnotherOrder() {
+        assertThatThrownBy(() -> readAll("id,price,stock\n1,50,3\nid,Stock,price\n2,4,70\n"))
+                .hasMessageContainingAll("line 3", "another order");
+    }
+
+    @Test
     void reportsAStrayQuoteInsteadOfChoosingAnotherDelimiter() {
         assertThatThrownBy(() -> readAll("id;title;price\n1;\"Tiffany\" lamp;1,00\n" + "2;Lamp;2,00 net\n".repeat(9)))
                 .hasMessageContaining("line 2: a quoted cell is malformed");
