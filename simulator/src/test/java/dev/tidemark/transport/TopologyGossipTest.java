@@ -131,6 +131,26 @@ class TopologyGossipTest {
         assertThat(outdated.getTopology().listLogNodes()).containsExactly("b");
     }
 
+    /** The index role repeats its last catalog until the relays of the re-seed give it a later one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheTopologyOfAReseedWhileALocalRoleServesTheLostHistory(boolean isGossiped) {
+        Catalog lost = createCatalog(9, ORIGINAL_HISTORY, CURRENT);
+        Catalog reseeded = createCatalog(1000, RESTORED_HISTORY.withReseedSeqNo(1000), CONFIGURED);
+        Membership membership = new Membership(CURRENT, "a");
+        membership.observeCatalog(lost);
+        if (isGossiped) {
+            membership.offerSnapshot(new Membership.Snapshot(1000, reseeded.history(), CONFIGURED));
+        } else {
+            membership.observeCatalog(reseeded);
+        }
+        membership.observeCatalog(lost);
+        assertThat(membership.getTopology()).isEqualTo(CONFIGURED);
+
+        membership.observeCatalog(createCatalog(1, 8, CURRENT));
+        assertThat(membership.getTopology()).as("after a new bootstrap").isEqualTo(CURRENT);
+    }
+
     @Test
     void aNewLogNodeReachesARegionThatKnowsOnlyRemovedOnes() {
         NodeSpec relay = new NodeSpec("a", "eu", List.of(Role.RELAY), "localhost", 0, 0, 0, Map.of());

@@ -152,10 +152,14 @@ public final class Membership {
 
     /**
      * Takes a catalog that a local role uses. One of another history, as after a restore, replaces a newer snapshot, except
-     * on a log node: its other roles may still serve the history that home has lost.
+     * on a log node: its other roles may still serve the history that home has lost. One that the snapshot's re-seed supersedes replaces
+     * nothing, because its role needs the voting relays of that re-seed to pass it.
      */
     public synchronized void observeCatalog(Catalog catalog) {
-        acceptCatalog(catalog, !hasHomeCatalog);
+        // The positions of another bootstrap do not show which of the two histories is the later one.
+        boolean isSuperseded = catalog.seqNo() < snapshot.history().reseedSeqNo()
+                && catalog.history().sharesFirstEpochWith(snapshot.history());
+        acceptCatalog(catalog, !hasHomeCatalog && !isSuperseded);
     }
 
     /** Takes a catalog of the local log role, whose history is then that of the topology. */
