@@ -265,7 +265,9 @@ final class Leader {
     }
 
     private ReseedPlanner createReseedPlanner() {
-        return new ReseedPlanner(regions.listRecentStatuses(), epochId, clockSeqNo.getAsLong());
+        // No status has the positions that only a gateway or an index node has served.
+        long unusedSeqNo = History.computeUnusedSeqNo(lostHistoryGuard.getHighestLostSeqNo(), clockSeqNo.getAsLong());
+        return new ReseedPlanner(regions.listRecentStatuses(), epochId, unusedSeqNo);
     }
 
     private CompletableFuture<Function<CatalogEditor, Catalog>> changeWriteHold(

@@ -84,6 +84,23 @@ class RegionEvidenceTest {
         assertThat(recordLoad("items", createCoverage(EXPORT_SEQ_NO), "items")).isNull();
     }
 
+    /** The lost home's clock was ahead. The emptied relay follows home, and only a gateway or an index node has the lost position. */
+    @Test
+    void reseedsAboveAServedPositionThatExceedsTheClock() {
+        long lostSeqNo = 1L << 52;
+        LinkStatus link = new LinkStatus(null, "us", List.of(), backupSeqNo, 0, 0, 0, true);
+        var status = new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
+        List<History.Position> heldPositions = List.of(lostHistory.findPosition(lostSeqNo));
+        RegionReport report = new RegionReport(status, 0, List.of(), Map.of(), 0, heldPositions, false, false);
+        // The first loss begins a hold above its own position, and a later report begins no second one.
+        reportLostWrites(EXPORT_SEQ_NO, "eu-2");
+        home.simulation.runFor(Duration.ofMillis(100));
+        home.call(report);
+
+        assertThat(home.call(new ReseedRequest()).catalog().history().reseedSeqNo())
+                .isGreaterThan(lostSeqNo);
+    }
+
     @Test
     void distrustsAReportThatPrecedesTheComparisonOfTheHistories() {
         // Home's own positions include this one.
