@@ -3,12 +3,14 @@
 us-west-1 dies first. The other two relays publish a delete, and then return with an old and an empty disk, while the
 region is cut off. Expected: no read shows the deleted document. With --control, the old disk's `relay` directory is
 deleted, as docs/recovery.md says. With --connected, the region is not cut off, and needs 30 s to catch up. With --both-old, the
-second disk is old too. With --running-gateway, a dedicated gateway has shown the delete, and keeps running.
+second disk is old too. With --running-gateway, a dedicated gateway has shown the delete, and keeps running. With
+--connected --unreported, the two relays publish the delete during an earlier cut, so home's last report precedes it.
 """
 
 import os
 import shutil
 import sys
+import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
 from homelog_support import get_data_directory
@@ -26,6 +28,7 @@ from operator_support import (
 
 NODES = ["us-west-1", "us-west-2", "us-west-3"]
 IS_CONNECTED = "--connected" in sys.argv
+IS_UNREPORTED = "--unreported" in sys.argv
 HAS_GATEWAY = "--running-gateway" in sys.argv
 OLD_NODES = NODES[1:] if "--both-old" in sys.argv else NODES[1:2]
 
@@ -45,16 +48,22 @@ def reproduce() -> list[str]:
         kill_nodes(cluster, NODES[:1] + OLD_NODES)
         for node in OLD_NODES:
             shutil.copytree(get_data_directory(cluster, node), cluster.directory / "old" / node)
-        start_nodes(cluster, OLD_NODES)
+        start_nodes(cluster, OLD_NODES[1:] if IS_UNREPORTED else OLD_NODES)
         if IS_CONNECTED:
             photos = {f"photo-{number}": {"image": os.urandom(100_000).hex()} for number in range(40)}
             write_bulk(home_url, "photos", photos)
         write_bulk(home_url, "listings", {"sold": None})
+        if IS_UNREPORTED:
+            # The only running relay receives the delete, and cannot publish it alone.
+            time.sleep(10)
+            cluster.run_local("cut", "us-west")
+            start_nodes(cluster, OLD_NODES[:1])
         if not wait_until(lambda: send_request("GET", f"{witness_url}/listings/_doc/sold").status == 404, 60):
             raise RuntimeError("us-west did not show the delete within 60 s")
 
         kill_nodes(cluster, NODES[1:])
         if IS_CONNECTED:
+            cluster.run_local("heal")
             cluster.run_local("limit", "us-west", "--bandwidth", "1mbit")
         else:
             cluster.run_local("cut", "us-west")

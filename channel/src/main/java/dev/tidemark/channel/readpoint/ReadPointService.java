@@ -17,11 +17,13 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.protocol.home.CommitPosition;
+import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
@@ -50,6 +52,7 @@ public final class ReadPointService implements RelayObserver {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
     private static final Duration LEAF_PROBE_INTERVAL = Duration.ofMillis(500);
     private static final Duration HOME_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(30);
 
     /** A proposal reads every node's report, so one per report would cost the square of the node count. */
     private static final Duration PROPOSAL_GAP_PER_NODE = Duration.ofNanos(20_000);
@@ -94,6 +97,9 @@ public final class ReadPointService implements RelayObserver {
     private boolean exchangedSinceProbe;
     private long lastProposalNanos;
     private long homeReseedSeqNo;
+
+    /** The latest re-seed whose voting set this process has fetched from home, or is fetching. */
+    private long fetchedReseedSeqNo;
 
     private ReadPointService(
             RoleContext context,
@@ -473,8 +479,10 @@ public final class ReadPointService implements RelayObserver {
         // it.
         historyMismatch = mismatch || gatewayHistories.hasConflict();
         homeReseedSeqNo = position.history().reseedSeqNo();
+        maybeFetchReseededVotingSet();
         homeReachable = !mismatch;
-        register.getUnprovenMerge().addHomeReply(position.reportedPointSeqNos().get(region), !mismatch && !pointHeld);
+        register.getUnprovenMerge()
+                .addHomeReply(position.reportedPointSeqNos().getOrDefault(region, 0L), !mismatch && !pointHeld);
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());
             // A log that ends before home's epoch can still continue in a history that home has lost, whose points
@@ -483,6 +491,30 @@ public final class ReadPointService implements RelayObserver {
                 register.offerHomePosition(probeNanoTime, position);
             }
         }
+    }
+
+    /**
+     * Home sends no records to a relay that joined in the lost history, and the voters of the re-seed do not contact it. Two such relays would
+     * keep serving that history as a majority, so each asks home whether it still votes.
+     */
+    private void maybeFetchReseededVotingSet() {
+        if (!register.isVoting()
+                || homeReseedSeqNo
+                        <= Math.max(fetchedReseedSeqNo, register.getVotingSet().version())) {
+            return;
+        }
+        fetchedReseedSeqNo = homeReseedSeqNo;
+        home.callLeader(Lane.REQUEST, new GetCatalogRequest(), true, CATALOG_TIMEOUT)
+                .whenComplete((response, failure) -> loop.execute(() -> {
+                    if (failure != null) {
+                        fetchedReseedSeqNo = 0;
+                        return;
+                    }
+                    VotingSet votingSet = response.catalog().topology().getVotingSet(region);
+                    if (votingSet.findVoter(context.node().name()).isEmpty()) {
+                        register.observeVotingSet(votingSet);
+                    }
+                }));
     }
 
     /** Returns whether an index node, a gateway or a peer's register has a point that the history of this relay's log lacks. */

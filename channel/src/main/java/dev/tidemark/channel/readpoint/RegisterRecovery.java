@@ -143,6 +143,9 @@ final class RegisterRecovery {
     /** {@code values} are all three registers. Returns whether they give a bound only together with that of the leaving relay. */
     boolean finishMerge(long incarnation, List<RegisterValue> values) {
         machine.transitionTo(new Merged(getRegisterSeqNo(), context.loop().getNanoTime()));
+        if (isOverrideAvailable() && !values.getFirst().empty()) {
+            unprovenMerge.applyOverride();
+        }
         overrideAvailable = false;
         ackMarker.recordMerge(incarnation);
         // Two empty registers may be the majority that held the point. Then only home can bound it.
@@ -175,7 +178,7 @@ final class RegisterRecovery {
         if (minReadSeqNo > getRegisterSeqNo()) {
             LOG.info(
                     "no two acknowledgement markers prove the read point {}. This relay votes once the region has caught up with home, or"
-                            + " after {} s if no index node or gateway knows a later point, and home is unreachable or confirms this one",
+                            + " after {} s in which home is unreachable or holds writes, if no node knows a later point. See also the option --force-recovery",
                     getRegisterSeqNo(),
                     UnprovenMerge.TIMEOUT.toSeconds());
         }

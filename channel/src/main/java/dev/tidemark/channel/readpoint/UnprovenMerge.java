@@ -10,24 +10,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a merge with fewer than two complete registers. Both holders of the last point may have old or empty disks, so home's
- * position is the safe bound. A region that is cut off or far behind must answer after a power loss too, so the result becomes a bound
- * after {@link #TIMEOUT}, unless an index node, a gateway or home knows a later point. {@code models/unproven_merge.pml} checks the rules.
+ * position is the safe bound. A region that cannot reach that position must answer after a power loss too, so the result becomes a bound
+ * after {@link #TIMEOUT} in that state, unless an index node, a gateway or home knows a later point. {@code models/unproven_merge.pml} checks
+ * the rules.
  *
  * <p>Only the first evidence of each source counts, because a later one may name a point that the peers have published since. Confined to
  * the loop.
  */
 final class UnprovenMerge {
-    /** Exceeds an election of home's leader and a short catch-up. */
+    /** Exceeds an election of home's leader. */
     static final Duration TIMEOUT = Duration.ofSeconds(15);
-
-    /** {@code pointSeqNo} is null if the leader has had no report of the region. */
-    private record HomeEvidence(@Nullable Long pointSeqNo) {}
 
     private final EventLoop loop;
     private final Map<Address, Long> servedSeqNosByNode = new HashMap<>();
-    private @Nullable HomeEvidence homeEvidence;
+    private @Nullable Long reportedSeqNo;
     private @Nullable Long mergedSeqNo;
     private long deadlineNanos;
+    private boolean forced;
 
     UnprovenMerge(EventLoop loop) {
         this.loop = loop;
@@ -42,12 +41,20 @@ final class UnprovenMerge {
         servedSeqNosByNode.putIfAbsent(witness, seqNo);
     }
 
-    /** Without a {@code reportedPointSeqNo}, the disks may have any age, so the timeout does not end while home can give a bound. */
-    void addHomeReply(@Nullable Long reportedPointSeqNo, boolean canReachHomePosition) {
-        if (homeEvidence == null) {
-            homeEvidence = new HomeEvidence(reportedPointSeqNo);
+    /** The operator asserts that this relay's disk is current, so a reply of home no longer restarts the timeout. */
+    void applyOverride() {
+        forced = true;
+    }
+
+    /**
+     * The region may have passed {@code reportedPointSeqNo}, which is 0 if the leader has no report, without a further report. So the timeout
+     * does not end while home can give a bound.
+     */
+    void addHomeReply(long reportedPointSeqNo, boolean canReachHomePosition) {
+        if (reportedSeqNo == null) {
+            reportedSeqNo = reportedPointSeqNo;
         }
-        if (homeEvidence.pointSeqNo() == null && canReachHomePosition) {
+        if (canReachHomePosition && !forced) {
             restartTimeout();
         }
     }
@@ -61,7 +68,6 @@ final class UnprovenMerge {
     }
 
     private long getHighestKnownSeqNo() {
-        Long reportedSeqNo = homeEvidence == null ? null : homeEvidence.pointSeqNo();
         return servedSeqNosByNode.values().stream().reduce(reportedSeqNo == null ? 0 : reportedSeqNo, Math::max);
     }
 

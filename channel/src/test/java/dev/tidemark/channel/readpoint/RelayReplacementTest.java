@@ -39,7 +39,15 @@ class RelayReplacementTest {
     private static final String OUTDATED_GATEWAY = GATEWAYS.getFirst();
     private static final Settings FORCED = new Settings(Map.of(RecoveryOverride.FORCE_RECOVERY.key(), "true"));
 
+    /** The last report that home's leader has of the region. {@code OLD} precedes the copy of the old disks. */
+    private enum LeaderReport {
+        CURRENT,
+        OLD,
+        NONE
+    }
+
     private SimulatedRegion region;
+    private Map<String, Long> reportedPointSeqNosAtCopy = Map.of();
     private boolean hasAckMarkers;
     private Catalog outdatedCatalog;
     private final Map<String, SimulatedDisk> disks = new HashMap<>();
@@ -80,6 +88,21 @@ class RelayReplacementTest {
 
         assertThat(violations).as("seed %d", seed).isEmpty();
         assertThat(highestRead.number()).isGreaterThan(region.getCommittedTick().number() - 5);
+    }
+
+    /** No relay receives the catalog of the re-seed, and no new voter contacts relay-1 or relay-2. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsServingTheSupersededHistoryOnlyIfAReseedKeepsItsVoters(boolean keepsVoters) {
+        startRegion(1);
+        region.stalledRelays.addAll(ALL_RELAYS);
+        List<String> voters = keepsVoters ? RELAYS : List.of("relay-3", "relay-4", "relay-5");
+        region.commitVotingSet(version -> VotingSet.createInitial(version, voters));
+        region.homeHistory =
+                region.homeHistory.withReseedSeqNo(region.getVotingSet().version());
+        region.simulation.runFor(Duration.ofMillis(500));
+
+        assertThat(countReads(Duration.ofSeconds(5)) > 0).isEqualTo(keepsVoters);
     }
 
     @Test
@@ -155,10 +178,12 @@ class RelayReplacementTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void waitsForTheCatchUpOfAConnectedRegionIfBothHoldersHaveLostThePoint(boolean areBothOld, boolean hasNewLeader) {
+    @CsvSource({"false, CURRENT", "false, OLD", "false, NONE", "true, CURRENT", "true, OLD", "true, NONE"})
+    void waitsForTheCatchUpOfAConnectedRegionIfBothHoldersHaveLostThePoint(boolean areBothOld, LeaderReport report) {
         restartWithOldHolder(areBothOld);
-        if (hasNewLeader) {
+        if (report == LeaderReport.OLD) {
+            region.reportedPointSeqNos.putAll(reportedPointSeqNosAtCopy);
+        } else if (report == LeaderReport.NONE) {
             region.reportedPointSeqNos.clear();
         }
         assertThat(countReads(Duration.ofSeconds(40))).isZero();
@@ -193,7 +218,7 @@ class RelayReplacementTest {
         assertThat(violations).isEmpty();
     }
 
-    /** The stalled replicas never reach home's position, as during a backfill. */
+    /** The stalled replicas never reach home's position, as during a backfill. A connected region waits for it unless it is forced. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void resumesAtTheLastPointAfterAPowerLossWithOneEmptyDisk(boolean isConnected) {
@@ -202,11 +227,20 @@ class RelayReplacementTest {
         region.simulation.runFor(Duration.ofSeconds(2));
         region.connected = isConnected;
         disks.put("relay-1", new SimulatedDisk());
-        RELAYS.forEach(relay -> restartRelay(relay, disks.get(relay), Settings.DEFAULTS));
+        RELAYS.forEach(relay -> restartRelay(relay, disks.get(relay), isConnected ? FORCED : Settings.DEFAULTS));
         region.simulation.runFor(Duration.ofSeconds(17));
 
         assertThat(countReads(Duration.ofSeconds(1))).isPositive();
         assertThat(violations).isEmpty();
+    }
+
+    @Test
+    void servesNothingDuringAWriteHoldIfTheLeaderKnowsThePointThatBothHoldersHaveLost() {
+        restartWithOldHolder(true);
+        region.catalog = region.catalog.withWriteHold(WriteHold.WITHOUT_BACKUP);
+        RELAYS.forEach(relay -> restartRelay(relay, disks.get(relay), Settings.DEFAULTS));
+
+        assertThat(countReads(Duration.ofSeconds(40))).isZero();
     }
 
     /** No point passes the hold, so home's position is no bound that the region can reach. */
@@ -238,6 +272,7 @@ class RelayReplacementTest {
     /** Stops the index nodes too, which would raise the point again. */
     private void restartWithOldHolder(boolean areBothOld) {
         startRegion(3);
+        reportedPointSeqNosAtCopy = Map.copyOf(region.reportedPointSeqNos);
         SimulatedDisk secondDisk = disks.get("relay-2").copyAfterPowerLoss(region.simulation.getRandom());
         SimulatedDisk thirdDisk = areBothOld
                 ? disks.get("relay-3").copyAfterPowerLoss(region.simulation.getRandom())

@@ -17,7 +17,9 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CommitPosition;
+import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.simulator.SimulatedNetwork;
@@ -259,6 +261,8 @@ final class SimulatedRegion {
                                     Duration.ofMillis(120),
                                     () -> response.complete(
                                             request.getResponseType().cast(position)));
+                } else if (connected && request instanceof GetCatalogRequest) {
+                    response.complete(request.getResponseType().cast(new CatalogResponse(getLatestCatalog(), 0)));
                 } else {
                     response.completeExceptionally(ApiException.unavailable("home is unreachable"));
                 }
