@@ -40,7 +40,7 @@ class RelayReplacementTest {
     private static final Settings FORCED = new Settings(Map.of(RecoveryOverride.FORCE_RECOVERY.key(), "true"));
 
     /** The last report that home's leader has of the region. {@code OLD} precedes the copy of the old disks. */
-    private enum LeaderReport {
+    enum LeaderReport {
         CURRENT,
         OLD,
         NONE
