@@ -24,6 +24,7 @@ Each reply to a probe has one number per region. Restarts with markers cost noth
 
 **Tests.** `models/unproven_merge.pml`; `RelayReplacementTest.waitsForTheCatchUpOfAConnectedRegionIfBothHoldersHaveLostThePoint`, `servesNothingInACutOffRegionIfAnIndexNodeKnowsThePointThatBothHoldersHaveLost`, its counterpart for a gateway, and
 `resumesAtTheLastPointAfterAPowerLossWithOneEmptyDisk`; `readpoint_old_and_empty_relay_disks --connected`, also with `--both-old` or `--unreported`, and `--running-gateway`, on real processes.
+On shared cores the setup of `--unreported` failed twice. In the run whose logs were kept, home's leader had changed, and a lone relay enters no new epoch.
 
 ## Attempts that failed
 
