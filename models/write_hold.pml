@@ -2,17 +2,18 @@
  * The end of a restored home's write hold (RegionEvidence, WriteHold).
  *
  * Position 0 is the backup, and 1 and 2 are lost. Each region holds any of them. Region 2 joined after the backup, at position 1, so
- * only an export names it. A report may precede its relay's comparison of the histories, and a new leader has no report. The operator
+ * only an export and the leader's configuration file name it. A report may precede its relay's comparison of the histories, and a new leader has no report. The operator
  * loads the exports of two indexes in any order, from any region and at any time, or asks for the end of the hold without an export.
  * Region 2 may not know home's address, so it need not report if the export has read its logs and found no later position.
  * The hold never ends while an index lacks a position that some region holds.
  *
- * Not modelled: a region that joined after the backup, alone holds lost writes, and is unreachable. Nothing can name it.
+ * With UNCONFIGURED, that file lacks region 2. It must then be reachable if it alone holds lost writes, because nothing can name it.
  *
  * Each flag removes one rule:
  *   TRUST_FIRST_REPORT   a report without a mismatch confirms its region
  *   IGNORE_UNKNOWN       a region without a report does not block the end
  *   BACKUP_REGIONS_ONLY  home awaits only the regions of its own topology
+ *   IGNORE_CONFIGURED    home does not await the regions of its configuration file
  *   KEEP_EARLIER_LOADS   an index stays loaded after a report or another export beyond its own
  */
 #define UNKNOWN 9
@@ -28,6 +29,14 @@
 #define ALL_KNOWN(namesAdded) (report[0] != UNKNOWN && report[1] != UNKNOWN)
 #else
 #define ALL_KNOWN(namesAdded) (report[0] != UNKNOWN && report[1] != UNKNOWN && (!(namesAdded) || report[ADDED] != UNKNOWN))
+#endif
+
+#if defined(UNCONFIGURED)
+#define NONE_AWAITED(self) (ALL_KNOWN(self == ADDED) && (self == ADDED || held[ADDED] == 0 || MAX(held[0], held[1]) > 0))
+#elif defined(IGNORE_CONFIGURED)
+#define NONE_AWAITED(self) ALL_KNOWN(self == ADDED)
+#else
+#define NONE_AWAITED(self) ALL_KNOWN(true)
 #endif
 
 byte held[3], report[3] = UNKNOWN, stored[2], export_seq_no;
@@ -46,7 +55,7 @@ end:
   :: d_step { holds && report[self] == UNKNOWN -> report[self] = 0 }
 #endif
   :: d_step {
-       holds && LOST == 0 && ALL_KNOWN(self == ADDED) && (self == ADDED || held[ADDED] == 0 || MAX(held[0], held[1]) > 0) ->
+       holds && LOST == 0 && NONE_AWAITED(self) ->
        end_hold()
      }
   od

@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.protocol.home.CheckWriteHoldRequest;
 import dev.tidemark.protocol.home.ExportCoverage;
@@ -79,8 +80,9 @@ final class RecoverCommand implements Callable<Integer> {
             RestTarget target = gateway.openTarget(client);
             requireWriteHold(target);
             Backup backup = Backup.openBackup(backupDirectory);
-            String formerHome = backup.readCatalog().topology().homeRegion();
-            SurvivingHistory survivor = awaitRegions(target, formerHome);
+            Topology backupTopology = backup.readCatalog().topology();
+            String formerHome = backupTopology.homeRegion();
+            SurvivingHistory survivor = awaitRegions(target, backupTopology);
             Path directory = Files.createDirectories(
                     outputDirectory.resolve("exports-" + Instant.now().toEpochMilli()));
             if (survivor == null) {
@@ -178,11 +180,12 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     /**
-     * Waits until each region has shown which records it holds, and returns the history that has them all, or null if home does. Only {@code
-     * formerHome} is expected to be lost.
+     * Waits until each region has shown which records it holds, and returns the history that has them all, or null if home does. Only the home
+     * region of {@code backupTopology} is expected to be lost.
      */
-    private @Nullable SurvivingHistory awaitRegions(RestTarget target, String formerHome)
+    private @Nullable SurvivingHistory awaitRegions(RestTarget target, Topology backupTopology)
             throws IOException, InterruptedException {
+        String formerHome = backupTopology.homeRegion();
         WriteHoldClient hold = new WriteHoldClient(target);
         for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL_INTERVAL)) {
             boolean timedOut = System.nanoTime() - startNanos > WriteHoldClient.REGION_TIMEOUT.toNanos();
@@ -202,13 +205,13 @@ final class RecoverCommand implements Callable<Integer> {
             boolean awaitsReports = !regions.unknownRegions().isEmpty() || survivor != null;
             if (isConfirmed || timedOut || !awaitsReports) {
                 messages.forEach(getOutput()::println);
-                checkAcceptedLoss(regions, survivor != null && !survivor.followsHome());
+                checkAcceptedLoss(regions, survivor != null && !survivor.followsHome(), backupTopology);
                 return survivor;
             }
         }
     }
 
-    private void checkAcceptedLoss(CheckWriteHoldRequest.Result regions, boolean exports) {
+    private void checkAcceptedLoss(CheckWriteHoldRequest.Result regions, boolean exports, Topology backupTopology) {
         if (!regions.lostSeqNosByRegion().isEmpty()) {
             String problem = "the regions " + regions.lostSeqNosByRegion().keySet()
                     + " hold or have served records that neither home nor the disks of the gateway's region have";
@@ -222,7 +225,8 @@ final class RecoverCommand implements Callable<Integer> {
                 throw new IllegalStateException("the regions " + regions.unknownRegions()
                         + " do not answer, and may hold the last writes;"
                         + " reconnect them, start or drain their stopped gateways, or accept that loss with"
-                        + " --allow-missing-writes");
+                        + " --allow-missing-writes"
+                        + CheckWriteHoldRequest.describeNonMembers(regions.unknownRegions(), backupTopology));
             }
             getOutput().println("continuing without a report of the regions " + regions.unknownRegions());
         }

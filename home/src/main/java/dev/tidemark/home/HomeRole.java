@@ -205,7 +205,8 @@ public final class HomeRole implements AutoCloseable {
                             deferredCheckWorkers,
                             () -> Math.max(minClockSeqNo, LostHistoryGuard.computeUnusedSeqNo(Instant.now())),
                             stateMachine.mayHaveLostHistory(term),
-                            context.membership().getVersions()),
+                            context.membership().getVersions(),
+                            context.membership().listConfiguredRegions()),
                     applied);
         }
 

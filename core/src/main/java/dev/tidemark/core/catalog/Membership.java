@@ -104,6 +104,11 @@ public final class Membership {
         return topology;
     }
 
+    /** Returns the regions of the configuration file at the start of this process. */
+    public List<String> listConfiguredRegions() {
+        return configuredTopology.listRegions();
+    }
+
     /** Returns the regions of the configuration at this node's first start, and of every topology since. */
     public List<String> listKnownRegions() {
         return knownRegions;

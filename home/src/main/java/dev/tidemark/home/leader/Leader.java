@@ -116,7 +116,7 @@ final class Leader {
         deduplicator = new WriteDeduplicator(term, proposer, sequencer);
         lostHistoryGuard = new LostHistoryGuard(proposer, regions, term.mayHaveLostHistory() ? clockSeqNo : () -> 0);
         lostWriteDetector = new LostWriteDetector(term, proposer, regions, lostHistoryGuard);
-        evidence = new RegionEvidence(term.loop(), proposer, lostHistoryGuard, regions.getReportTimeout());
+        evidence = new RegionEvidence(term, proposer, lostHistoryGuard, regions.getReportTimeout());
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
         membership = new MembershipMonitor(term, regions);
         expiry = new DeletedIndexExpiry(term.loop());

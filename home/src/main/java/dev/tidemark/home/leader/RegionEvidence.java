@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.catalog.WriteHoldEditor;
+import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
 import dev.tidemark.protocol.home.CheckWriteHoldRequest;
 import dev.tidemark.protocol.home.ExportCoverage;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -28,14 +30,16 @@ import java.util.TreeSet;
  */
 final class RegionEvidence {
     private final EventLoop loop;
+    private final List<String> configuredRegions;
     private final Proposer proposer;
     private final LostHistoryGuard guard;
     private final long firstReportsDeadlineNanos;
     private final Map<String, RegionReport> reportsByRelay = new HashMap<>();
 
     /** Every reachable relay reports within {@code reportTimeout}. */
-    RegionEvidence(EventLoop loop, Proposer proposer, LostHistoryGuard guard, Duration reportTimeout) {
-        this.loop = loop;
+    RegionEvidence(LeaderTerm term, Proposer proposer, LostHistoryGuard guard, Duration reportTimeout) {
+        loop = term.loop();
+        configuredRegions = term.configuredRegions();
         this.proposer = proposer;
         this.guard = guard;
         firstReportsDeadlineNanos = loop.getNanoTime() + reportTimeout.toNanos();
@@ -120,7 +124,8 @@ final class RegionEvidence {
                     "write_hold_unknown_region_exception",
                     "home still holds writes: the regions " + unknownRegions + " have not reported, and may hold later"
                             + " writes. Reconnect them, start or drain their stopped gateways, and repeat the command, or"
-                            + " accept that loss with --allow-missing-writes");
+                            + " accept that loss with --allow-missing-writes"
+                            + CheckWriteHoldRequest.describeNonMembers(unknownRegions, proposer.getCatalog().topology()));
         }
     }
 
@@ -182,6 +187,11 @@ final class RegionEvidence {
                                             .count()
                                     > entry.getValue().size() / 2);
         }
+        // Only the configuration file may name a region that joined after the backup, and alone has the lost writes.
+        Map<String, List<String>> exportedRelays = Objects.requireNonNullElse(coverage.votingRelaysByRegion(), Map.of());
+        configuredRegions.stream()
+                .filter(region -> !topology.listRegions().contains(region) && !exportedRelays.containsKey(region))
+                .forEach(region -> relaysByRegion.put(region, List.of()));
         if (coverage.gatewayRegion() != null) {
             relaysByRegion.putIfAbsent(coverage.gatewayRegion(), List.of());
         }

@@ -7,6 +7,7 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -19,6 +20,7 @@ import java.util.function.LongSupplier;
  * @param deferredCheckWorkers run the checks of documents and definitions that can take seconds
  * @param clockSeqNo supplies the wall clock as a position, which is above those of any history that home may have lost
  * @param mayHaveLostHistory false if an earlier term has already written since this node started, and since the last skip of terms
+ * @param configuredRegions those of this node's configuration file, which may be newer than a restored catalog
  */
 public record LeaderTerm(
         ReplicatedLog log,
@@ -35,7 +37,8 @@ public record LeaderTerm(
         Executor deferredCheckWorkers,
         LongSupplier clockSeqNo,
         boolean mayHaveLostHistory,
-        MemberVersions memberVersions) {
+        MemberVersions memberVersions,
+        List<String> configuredRegions) {
     /** For a term whose {@code workers} also run the deferred checks. */
     public LeaderTerm(
             ReplicatedLog log,
@@ -64,7 +67,8 @@ public record LeaderTerm(
                 workers,
                 () -> 0,
                 false,
-                new MemberVersions());
+                new MemberVersions(),
+                List.of());
     }
 
     Timer createStageTimer(String stage) {

@@ -121,6 +121,35 @@ class RegionEvidenceTest {
     }
 
     @Test
+    void awaitsARegionThatOnlyTheConfigurationNames() {
+        configureAddedRegion();
+        assertUnknown("[asia]", () -> completeHold(NO_EXPORT));
+        assertThatThrownBy(() -> completeHold(NO_EXPORT)).hasMessageContainingAll("'export'", "cluster.yaml");
+        var earlierExport =
+                new ExportCoverage(lostHistory.epochs(), EXPORT_SEQ_NO, Map.of("eu", List.of("eu-1")), "us", null, false);
+        assertUnknown("[asia]", () -> recordLoad("items", earlierExport, "items"));
+
+        assertThat(completeHold(ExportCoverage.createEmpty("us", true))).isNull();
+    }
+
+    @Test
+    void takesTheExportOfAConfiguredRegionForItsReport() {
+        configureAddedRegion();
+        List<String> relays = List.of("asia-1", "asia-2", "asia-3");
+        var coverage = new ExportCoverage(lostHistory.epochs(), EXPORT_SEQ_NO, Map.of("asia", relays), "us", null, false);
+
+        assertThat(recordLoad("items", coverage.withCoveredRelays(relays), "items")).isNull();
+    }
+
+    /** Every member has reported afterwards. */
+    private void configureAddedRegion() {
+        home.configuredRegions = List.of("us", "eu", "asia");
+        home.changeLeader();
+        home.simulation.runFor(Duration.ofSeconds(5));
+        List.of("us-1", "eu-1").forEach(this::reportFollower);
+    }
+
+    @Test
     void keepsTheHoldForRelaysThatTheBackupLacks() {
         reportLostWrites(EXPORT_SEQ_NO, "eu-4", "eu-5");
         reportFollower("eu-1");

@@ -96,6 +96,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     long unusedSeqNo;
     boolean mayHaveLostHistory = true;
     EpochCause epochCause = EpochCause.ELECTION;
+    List<String> configuredRegions = TOPOLOGY.listRegions();
     int sourceReadCount;
 
     /** While true, every lookup fails. */
@@ -229,7 +230,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         task -> runLater(1, () -> simulation.schedule(deferredCheckDelay.toNanos(), task)),
                         () -> unusedSeqNo,
                         mayHaveLostHistory,
-                        getMemberVersions()),
+                        getMemberVersions(),
+                        configuredRegions),
                 applied);
     }
 

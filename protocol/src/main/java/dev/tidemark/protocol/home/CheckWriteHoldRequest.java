@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.home;
 
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,19 @@ public record CheckWriteHoldRequest(ExportCoverage coverage) implements Request<
             List<String> unknownRegions,
             Map<String, Long> lostSeqNosByRegion,
             @Nullable String gatewayRegion) {}
+
+    /** Returns a sentence with the next steps for those of {@code unknownRegions} that {@code topology} lacks, or an empty string. */
+    public static String describeNonMembers(List<String> unknownRegions, Topology topology) {
+        List<String> regions = unknownRegions.stream()
+                .filter(region -> !topology.listRegions().contains(region))
+                .toList();
+        return regions.isEmpty()
+                ? ""
+                : ". The regions " + regions + " are no members of the restored cluster, and may not know home's"
+                        + " address. If one joined after the backup, run 'export' through its gateway, and then 'reseed'"
+                        + " and 'load' through this one. If one was removed or never joined, delete it from the log"
+                        + " nodes' cluster.yaml, and restart them";
+    }
 
     @Override
     public Class<Result> getResponseType() {

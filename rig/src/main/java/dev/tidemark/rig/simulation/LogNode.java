@@ -149,7 +149,8 @@ final class LogNode implements ReplicatedLog, DocumentReader {
                         workers,
                         this::getClockSeqNo,
                         !appliedLiveWrite,
-                        context.membership().getVersions()),
+                        context.membership().getVersions(),
+                        context.membership().listConfiguredRegions()),
                 getApplied());
     }
 
