@@ -3,6 +3,7 @@ package dev.tidemark.core.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.core.ApiException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param reseedDeferred whether the record that ends the hold also re-seeds the regions
  * @param loadedSeqNo the position of the lost history through which every loaded index has its writes. Release 0.4.0 drops it, and those
  *     indexes are then pending again.
+ * @param mergedChanges null until home has repeated a lost change of the catalog. Release 0.4.0 drops it.
  */
 public record WriteHold(
         long backupSeqNo,
         List<String> loadedIndexNames,
         List<String> pendingIndexNames,
         boolean reseedDeferred,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long loadedSeqNo) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long loadedSeqNo,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MergedChanges mergedChanges) {
     public static final String DESCRIPTION =
             "home was restored or has lost a part of its log, and holds writes; run 'tidemark load' for the export of"
                     + " each index, or 'tidemark resume-writes' to continue without the exports";
@@ -30,14 +33,35 @@ public record WriteHold(
     /** The hold of a home that has learned of its loss from a region. */
     public static final WriteHold WITHOUT_BACKUP = new WriteHold(0, List.of(), List.of(), false, 0);
 
+    public WriteHold(
+            long backupSeqNo,
+            List<String> loadedIndexNames,
+            List<String> pendingIndexNames,
+            boolean reseedDeferred,
+            long loadedSeqNo) {
+        this(backupSeqNo, loadedIndexNames, pendingIndexNames, reseedDeferred, loadedSeqNo, null);
+    }
+
     /** Returns the hold for a restore of {@code saved}. A backup from within a hold also lacks the writes that this earlier hold awaited. */
     public static WriteHold createForBackup(Catalog saved, long backupSeqNo) {
         WriteHold earlier = saved.writeHold();
-        return new WriteHold(earlier == null ? backupSeqNo : earlier.backupSeqNo(), List.of(), List.of(), false, 0);
+        return earlier == null ? new WriteHold(backupSeqNo, List.of(), List.of(), false, 0) : new WriteHold(earlier.backupSeqNo(), List.of(), List.of(), false, 0, earlier.mergedChanges());
     }
 
     public WriteHold withReseedDeferred(boolean deferred) {
-        return new WriteHold(backupSeqNo, loadedIndexNames, pendingIndexNames, deferred, loadedSeqNo);
+        return new WriteHold(backupSeqNo, loadedIndexNames, pendingIndexNames, deferred, loadedSeqNo, mergedChanges);
+    }
+
+    /** No further export has an index of {@code purgedIndexNames}, so the result does not await one. */
+    public WriteHold recordMerge(MergedChanges changes, List<String> purgedIndexNames) {
+        Predicate<String> isKept = name -> !purgedIndexNames.contains(name);
+        return new WriteHold(
+                backupSeqNo,
+                loadedIndexNames.stream().filter(isKept).toList(),
+                pendingIndexNames.stream().filter(isKept).toList(),
+                reseedDeferred,
+                loadedSeqNo,
+                changes);
     }
 
     /** Status 429: nothing was executed, and the request may be repeated. */
@@ -52,7 +76,7 @@ public record WriteHold(
         }
         List<String> pending = Stream.concat(loadedIndexNames.stream(), pendingIndexNames.stream())
                 .toList();
-        return new WriteHold(backupSeqNo, List.of(), pending, reseedDeferred, 0);
+        return new WriteHold(backupSeqNo, List.of(), pending, reseedDeferred, 0, mergedChanges);
     }
 
     /** Returns the hold after a complete load of the export of {@code indexName} through {@code exportSeqNo}, or null if no index is pending then. */
@@ -76,6 +100,6 @@ public record WriteHold(
                 .sorted()
                 .toList();
         long seqNo = loadedIndexNames.isEmpty() ? exportSeqNo : Math.min(loadedSeqNo, exportSeqNo);
-        return pending.isEmpty() ? null : new WriteHold(backupSeqNo, loaded, pending, reseedDeferred, seqNo);
+        return pending.isEmpty() ? null : new WriteHold(backupSeqNo, loaded, pending, reseedDeferred, seqNo, mergedChanges);
     }
 }

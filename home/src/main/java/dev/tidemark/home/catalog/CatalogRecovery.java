@@ -5,6 +5,8 @@ import dev.tidemark.core.catalog.ChangePositions;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.MergedChanges;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.mapping.Layouts;
@@ -76,6 +78,8 @@ public final class CatalogRecovery {
     private final Catalog base;
     private final Catalog survivor;
     private final long sharedSeqNo;
+    private final MergedChanges earlierChanges;
+    private final List<Long> earlierCopyIds;
     private final Set<Long> indexIds = new TreeSet<>();
 
     public CatalogRecovery(CatalogEditor editor, CatalogTransition transition) {
@@ -84,6 +88,8 @@ public final class CatalogRecovery {
         base = transition.base().decodeCatalog();
         survivor = completeAnnouncedCutovers(transition.survivor().decodeCatalog());
         sharedSeqNo = transition.sharedSeqNo();
+        earlierChanges = MergedChanges.fromCatalog(home);
+        earlierCopyIds = earlierChanges.listIndexIds(survivor);
         indexIds.addAll(base.collectStoredIndexIds());
         indexIds.addAll(survivor.collectStoredIndexIds());
     }
@@ -122,7 +128,23 @@ public final class CatalogRecovery {
             next = next.withClusterVersion(survivor.clusterVersion());
         }
         next = putEntries(next, entries, copiedIds);
-        return next.withSeqNo(home.seqNo()).equals(home) ? home : next;
+        return next.withSeqNo(home.seqNo()).equals(home) ? home : recordMerge(next, copiedIds);
+    }
+
+    private Catalog recordMerge(Catalog merged, Set<Long> copiedIds) {
+        WriteHold hold = merged.writeHold();
+        if (hold == null) {
+            return merged;
+        }
+        MergedChanges changes = earlierChanges.recordIndexes(survivor, copiedIds);
+        Set<Long> storedIds = merged.collectStoredIndexIds();
+        List<String> purgedNames = home.indexes().stream()
+                .filter(index -> !storedIds.contains(index.id()))
+                .map(IndexMetadata::name)
+                .filter(name -> merged.findIndex(name).isEmpty())
+                .toList();
+        return merged.withWriteHold(hold.recordMerge(
+                merged.settings().equals(home.settings()) ? changes : changes.recordSettings(survivor), purgedNames));
     }
 
     /**
@@ -157,7 +179,7 @@ public final class CatalogRecovery {
 
     private boolean isDefinitionLost(long id, @Nullable Entry homeEntry) {
         Definition last = describeDefinition(findEntry(survivor, id));
-        return (!Objects.equals(last, describeDefinition(findEntry(base, id))) || hasLostSettingChange(id))
+        return (!Objects.equals(last, describeDefinition(findEntry(base, id))) || hasLostSettingChange(id) || earlierCopyIds.contains(id))
                 && !Objects.equals(last, describeDefinition(homeEntry));
     }
 
@@ -316,14 +338,28 @@ public final class CatalogRecovery {
                 .listRegions()
                 .containsAll(
                         survivor.settings().get(HomeSettings.REPLICAS_BY_REGION).keySet());
-        for (String key :
-                listChangedKeys(base.settings().values(), survivor.settings().values())) {
-            if (Objects.equals(values.get(key), base.settings().values().get(key))
+        for (String key : listLostSettings()) {
+            if (streamEarlierSettings().anyMatch(earlier -> Objects.equals(values.get(key), earlier.values().get(key)))
                     && (hasEveryRegion || !key.equals(HomeSettings.REPLICAS_BY_REGION.key()))) {
                 values.compute(key, (_, _) -> survivor.settings().values().get(key));
             }
         }
         return new Settings(values);
+    }
+
+    /** Returns the survivor's cluster settings at the shared position, and those that home has taken from a shorter export. */
+    private Stream<Settings> streamEarlierSettings() {
+        return Stream.concat(
+                Stream.of(base.settings()),
+                earlierChanges.findSettings(survivor).stream());
+    }
+
+    private List<String> listLostSettings() {
+        return streamEarlierSettings()
+                .flatMap(earlier -> listChangedKeys(earlier.values(), survivor.settings().values()).stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Names each change of the lost history that home lacks. */
@@ -350,7 +386,7 @@ public final class CatalogRecovery {
                     + (lastAliases.containsKey(alias) ? "had" : "lacked") + " the alias [" + alias + "]"));
         }
         Map<String, String> lastValues = survivor.settings().values();
-        List<String> keys = listChangedKeys(base.settings().values(), lastValues);
+        List<String> keys = new ArrayList<>(listLostSettings());
         keys.retainAll(listChangedKeys(home.settings().values(), lastValues));
         keys.forEach(key -> differences.add("the cluster setting [" + key + "] was [" + lastValues.get(key) + "]"));
         return differences;
@@ -390,6 +426,7 @@ public final class CatalogRecovery {
         return entry == null
                         || id <= sharedSeqNo
                         || entry.index().restoreSeqNo() > 0
+                        || earlierCopyIds.contains(id)
                         || (entry.deletion() != null
                                 && survivor.findDeletedIndex(id)
                                         .map(DeletedIndex::index)

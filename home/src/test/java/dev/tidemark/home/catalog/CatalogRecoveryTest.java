@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.MergedChanges;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.NodeSpec;
@@ -21,6 +22,7 @@ import dev.tidemark.protocol.history.CatalogTransition;
 import dev.tidemark.protocol.home.RebuildOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +34,7 @@ class CatalogRecoveryTest {
     private static final long RESUME_SEQ_NO = 1_000;
     private static final String HIDING_MAPPINGS = "{'mappings':{'_source':{'excludes':['phone']}}}";
 
-    private Catalog base = Catalog.create(0, History.EMPTY, TOPOLOGY, List.of(), Settings.DEFAULTS);
+    private Catalog base = Catalog.create(0, History.EMPTY.appendEpoch(7, 1), TOPOLOGY, List.of(), Settings.DEFAULTS);
     private Catalog survivor = base;
     private Catalog home = base;
 
@@ -211,17 +213,64 @@ class CatalogRecoveryTest {
                 .isEqualTo(home.seqNo());
     }
 
-    /** An expected failure: a cluster setting has no position of its last change. Once it passes, keep only the inner assertion. */
     @Test
     void revertsTheClusterSettingOfAnEarlierExport() {
         survivor = createEditor(survivor).updateSettings(Map.of("placement.replace_after", "24h"), List.of());
         home = createRecovery().mergeCatalogs();
         survivor = createEditor(survivor).updateSettings(Map.of(), List.of("placement.replace_after"));
 
-        Settings settings = createRecovery().mergeCatalogs().settings();
+        recoverCatalog("the cluster setting [placement.replace_after] was [null]");
 
-        assertThatThrownBy(() -> assertThat(settings).isEqualTo(survivor.settings()))
-                .isInstanceOf(AssertionError.class);
+        assertThat(home.settings()).isEqualTo(survivor.settings());
+    }
+
+    @Test
+    void keepsTheClusterSettingOfALongerExport() {
+        Catalog shorter = survivor;
+        survivor = createEditor(survivor).updateSettings(Map.of("placement.replace_after", "24h"), List.of());
+        home = createRecovery().mergeCatalogs();
+        survivor = shorter;
+
+        assertThat(createRecovery().mergeCatalogs()).isSameAs(home);
+    }
+
+    @Test
+    void keepsAClusterSettingThatHomeHasChangedAfterAnEarlierExport() {
+        survivor = createEditor(survivor).updateSettings(Map.of("placement.replace_after", "24h"), List.of());
+        home = createRecovery().mergeCatalogs();
+        home = createEditor(home).updateSettings(Map.of("placement.replace_after", "48h"), List.of());
+        survivor = createEditor(survivor).updateSettings(Map.of(), List.of("placement.replace_after"));
+
+        assertThat(createRecovery().mergeCatalogs()).isSameAs(home);
+        assertThat(createRecovery().listDifferences())
+                .containsExactly("the cluster setting [placement.replace_after] was [null]");
+    }
+
+    @Test
+    void namesALayoutThatWasRevertedAfterAnEarlierExport() {
+        survivor = replaceLayout(survivor, HIDING_MAPPINGS);
+        home = createRecovery().mergeCatalogs();
+        survivor = replaceLayout(survivor, "{}");
+
+        assertThat(createRecovery().listDifferences())
+                .containsExactly("index [items] had another layout or indexing version in the regions [eu, us]");
+    }
+
+    @Test
+    void purgesTheCopyOfAnEarlierExportAndAwaitsNoExportOfIt() {
+        survivor = createEditor(survivor).createIndex("added", parseLayout("{}", 3));
+        home = createRecovery().mergeCatalogs();
+        IndexMetadata copy = home.getIndex("added");
+        assertThat(MergedChanges.fromCatalog(home).listIndexIds(survivor)).containsExactly(copy.id());
+        home = home.withWriteHold(
+                home.writeHold().recordLoad("orders", List.of("items", "orders", "added"), SHARED_SEQ_NO, 200));
+        survivor = survivor.withIndexes(base.indexes());
+        base = base.withIndexes(Stream.concat(base.indexes().stream(), Stream.of(copy)).toList());
+
+        recoverCatalog("index [added] was deleted for good");
+
+        assertThat(home.collectStoredIndexIds()).doesNotContain(copy.id());
+        assertThat(home.writeHold().pendingIndexNames()).containsExactly("items");
     }
 
     @Test

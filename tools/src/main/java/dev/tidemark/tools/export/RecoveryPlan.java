@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * The steps from home's catalog to that of a lost history. Rows need a live index, so an index that the lost history has deleted and
  * retained is live under a staging name while they are loaded.
  *
- * @param base the catalog at {@code sharedSeqNo}, the last position of both histories
+ * @param base the catalog at {@code sharedSeqNo}, the last position of both histories, with home's copies of the indexes that {@code survivor} has purged
  * @param home the catalog before the first step
  */
 public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sharedSeqNo) {
@@ -36,11 +36,10 @@ public record RecoveryPlan(Catalog base, Catalog survivor, Catalog home, long sh
         history.requireBackupOfHome(backup, home.history());
         long sharedSeqNo = LostHistories.findSharedWriteSeqNo(
                 new History(history.logEnd().epochs()), history.logEnd().watermark(), home.history());
-        return new RecoveryPlan(
-                fetchBase(history, backup, sharedSeqNo),
-                Objects.requireNonNull(history.findCatalog()),
-                home,
-                sharedSeqNo);
+        Catalog survivor = Objects.requireNonNull(history.findCatalog());
+        Catalog base = UnexportedChanges.addPurgedCopies(
+                fetchBase(history, backup, sharedSeqNo), home, survivor, survivor.collectStoredIndexIds());
+        return new RecoveryPlan(base, survivor, home, sharedSeqNo);
     }
 
     /** The backup's catalog stands in for a shared one that the relays' logs no longer have. */

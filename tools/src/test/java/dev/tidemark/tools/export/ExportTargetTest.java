@@ -192,7 +192,7 @@ class ExportTargetTest {
         Catalog base = EMPTY_CATALOG.withIndexes(List.of(orders));
         Catalog survivor = EMPTY_CATALOG.withDeletedIndexes(List.of(new DeletedIndex(orders, 1, 0, 1_000, 0)));
         unexportedChanges = new UnexportedChanges(
-                EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(survivor), List.of(orders.id()));
+                EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(survivor), List.of(orders.id()), null);
         setHomeState(base.withWriteHold(WriteHold.createForBackup(base, BACKUP_SEQ_NO)), INDEX);
         addRoute("/_write_hold/_check", 200, new CheckWriteHoldRequest.Result(List.of(), Map.of(), "us"));
         ExportTarget target = createTarget(false);
@@ -210,7 +210,7 @@ class ExportTargetTest {
         Catalog base = createCatalog("{}");
         WriteHold hold = WriteHold.createForBackup(base, BACKUP_SEQ_NO);
         unexportedChanges = new UnexportedChanges(
-                EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(EMPTY_CATALOG), List.of());
+                EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(EMPTY_CATALOG), List.of(), null);
         setHomeState(base.withWriteHold(hold), INDEX);
         ExportTarget target = createTarget(createIndex(BACKUP_SEQ_NO + 1), true);
         setHomeState(EMPTY_CATALOG.withWriteHold(hold));
@@ -240,7 +240,7 @@ class ExportTargetTest {
         afterSeqNo = BACKUP_SEQ_NO + 1;
         ServedIndex wholeIndex = createIndex(afterSeqNo + 1);
         EncodedCatalog unchanged = EncodedCatalog.encodeCatalog(EMPTY_CATALOG);
-        unexportedChanges = new UnexportedChanges(unchanged, unchanged, List.of());
+        unexportedChanges = new UnexportedChanges(unchanged, unchanged, List.of(), null);
         setHomeState(EMPTY_CATALOG, INDEX);
         createTarget(wholeIndex, true);
         setHomeState(EMPTY_CATALOG.withWriteHold(WriteHold.createForBackup(EMPTY_CATALOG, BACKUP_SEQ_NO)), INDEX);
@@ -263,7 +263,7 @@ class ExportTargetTest {
     void doesNotPurgeAnIndexThatClientsWroteBeforeALateHold(boolean hasWrites) throws IOException {
         Catalog base = EMPTY_CATALOG.withIndexes(List.of(new IndexMetadata(2, "orders", List.of(), Map.of(), null)));
         unexportedChanges = new UnexportedChanges(
-                EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(EMPTY_CATALOG), List.of());
+                EncodedCatalog.encodeCatalog(base), EncodedCatalog.encodeCatalog(EMPTY_CATALOG), List.of(), null);
         setHomeState(base.withWriteHold(WriteHold.WITHOUT_BACKUP), INDEX);
         ObjectNode changes = Json.MAPPER.createObjectNode().putNull("cursor");
         addRoute(

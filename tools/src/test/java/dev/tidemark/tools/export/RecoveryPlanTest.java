@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.MergedChanges;
 import dev.tidemark.core.catalog.Rebuild;
+import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.protocol.history.CatalogTransition;
+import dev.tidemark.protocol.history.EncodedCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,6 +36,29 @@ class RecoveryPlanTest {
 
         assertThat(staged.indexes()).extracting(IndexMetadata::name).containsExactly("recovering-3", "recovering-4");
         assertThat(staged.deletedIndexes()).extracting(DeletedIndex::getUuid).containsExactly("1", "2");
+    }
+
+    @Test
+    void addsOnlyTheCopiesThatALongerHistoryHasPurgedToTheBase() {
+        List<IndexMetadata> indexes = Stream.of(6, 7, 8, 12, 30)
+                .map(id -> new IndexMetadata(id, "index-" + id, List.of(createGeneration(1)), Map.of("us", 1), null))
+                .toList();
+        Catalog lost = BASE.withHistory(History.EMPTY.appendEpoch(7, 1));
+        MergedChanges changes = MergedChanges.NONE
+                .recordIndexes(lost.withSeqNo(10), List.of(6L, 7L, 9L))
+                .recordIndexes(lost.withHistory(lost.history().appendEpoch(8, 11)).withSeqNo(12), List.of(12L))
+                .recordIndexes(lost.withSeqNo(30), List.of(30L));
+        Catalog home = BASE.withIndexes(indexes)
+                .withDeletedIndexes(List.of(createDeletion(9, 10)))
+                .withWriteHold(WriteHold.WITHOUT_BACKUP.recordMerge(
+                        changes, List.of()));
+        EncodedCatalog unchanged = EncodedCatalog.encodeCatalog(lost.withSeqNo(20));
+
+        CatalogTransition transition =
+                new UnexportedChanges(unchanged, unchanged, List.of(), List.of(6L)).createTransition(home, 5);
+
+        assertThat(transition.base().decodeCatalog().collectStoredIndexIds()).containsExactlyInAnyOrder(7L, 9L);
+        assertThat(transition.survivor().decodeCatalog().collectStoredIndexIds()).isEmpty();
     }
 
     @Test
