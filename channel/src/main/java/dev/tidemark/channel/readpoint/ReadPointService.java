@@ -13,6 +13,7 @@ import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
@@ -260,16 +261,19 @@ public final class ReadPointService implements RelayObserver {
                         (sender, request) -> CompletableFuture.completedFuture(getCatalog(sender, request.seqNo())));
     }
 
-    /** A gateway of release 0.4.0 sends no report, and reads documents at a point within a write hold once it has that point's catalog. */
+    /** A gateway of a release before 0.5.0 reads documents at a point within a write hold once it has that point's catalog. */
     private Catalog getCatalog(Address sender, long seqNo) {
         Catalog catalog =
                 store.findCatalog(seqNo).orElseThrow(() -> ApiException.unavailable("no catalog at seq_no " + seqNo));
         if (catalog.writeHold() != null
                 && sender.role() == Role.GATEWAY
-                && gatewayHistories.hasConflict()
-                && !gatewayHistories.hasReports(List.of(sender.node()))) {
+                && context.membership()
+                        .getVersions()
+                        .findBuildNumber(sender.node())
+                        .filter(number -> number < ClusterVersion.V0_5.getNumber())
+                        .isPresent()) {
             throw ApiException.unavailable("the catalog at seq_no " + seqNo + " has a write hold, and gateway ["
-                    + sender.node() + "] has not shown that it enforces one");
+                    + sender.node() + "] runs a release that does not enforce one");
         }
         return catalog;
     }

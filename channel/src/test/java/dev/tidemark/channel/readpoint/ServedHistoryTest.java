@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.catalog.WriteHold;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServedHistoryTest {
@@ -176,16 +178,19 @@ class ServedHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void givesTheCatalogOfAWriteHoldOnlyToAGatewayThatReportsDuringAConflict(boolean sendsReports) {
-        loseEveryDiskBesideAGateway();
+    @CsvSource({"V0_3, false", "V0_4, false", "V0_4, true", "V0_5, false", "V0_5, true"})
+    void givesTheCatalogOfAWriteHoldOnlyToAGatewayThatEnforcesIt(ClusterVersion build, boolean hasConflict) {
+        region.buildNumbersByNode.put("gateway-2", build.getNumber());
+        if (hasConflict) {
+            loseEveryDiskBesideAGateway();
+        } else {
+            SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+            region.simulation.runFor(Duration.ofSeconds(3));
+        }
         Catalog held =
                 region.catalog.withSeqNo(region.getCommittedTick().seqNo() + 1).withWriteHold(WriteHold.WITHOUT_BACKUP);
         region.writing = false;
         var context = region.network.startRole("gateway-2", Role.GATEWAY, Settings.DEFAULTS);
-        if (sendsReports) {
-            GatewayWitness.start(context);
-        }
         region.simulation.runFor(Duration.ofSeconds(1));
         region.observersByRelay.values().forEach(relay -> relay.onCatalog(held));
         region.simulation.runFor(Duration.ofSeconds(1));
@@ -194,7 +199,7 @@ class ServedHistoryTest {
         region.simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(catalog).isDone();
-        assertThat(catalog.isCompletedExceptionally()).isEqualTo(!sendsReports);
+        assertThat(catalog.isCompletedExceptionally()).isEqualTo(build != ClusterVersion.V0_5);
     }
 
     /** The gateway reaches the new relays only after a second, as if its connections were in their backoff. */
