@@ -330,7 +330,7 @@ class ExportTargetTest {
                         EncodedCatalog.encodeCatalog(catalog)));
     }
 
-    private static ServedIndex createIndex(long id) {
+    static ServedIndex createIndex(long id) {
         return new ServedIndex(
                 id, "items", List.of(), Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode(), 0L, Map.of());
     }
