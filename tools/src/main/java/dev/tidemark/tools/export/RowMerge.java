@@ -103,7 +103,8 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
         }
         Optional.ofNullable(describeEqualNumbers(fields, row, current, home)).ifPresent(conflicts::add);
         // The row has no history, so only a single write proves that it has not changed a field back.
-        if (row.version() - base.version() > 1 && !fields.getHomeOnlyPaths().isEmpty()) {
+        // A changed row with the base's version has had any number of external_gte puts.
+        if (row.version() - base.version() != 1 && !fields.getHomeOnlyPaths().isEmpty()) {
             conflicts.add("has other values of " + fields.getHomeOnlyPaths()
                     + " at home, which the row's writes may have changed and changed back");
         }

@@ -2,6 +2,7 @@ package dev.tidemark.tools.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.record.AttributePatch;
 import dev.tidemark.core.record.DocumentRecord;
@@ -146,6 +147,34 @@ class DocumentHistoryTest {
 
         assertThat(merge.write()).isNull();
         assertThat(merge.conflict()).contains("[status]", "changed back");
+    }
+
+    @Test
+    void namesAFieldThatPutsWithTheVersionOfTheBaseMayHaveChangedBack() {
+        RowMerge merge = mergeVersionedRow(10, "{'price':10,'title':'b'}");
+
+        assertThat(decodeSource(merge.write())).isEqualTo("{'price':20,'title':'b'}");
+        assertThat(merge.conflict()).contains("[price]", "changed back");
+    }
+
+    /** An expected failure: each row may end two puts with its version, the first of which had another price. Once it passes, keep only the inner assertion. */
+    @Test
+    void namesAFieldThatARepeatedVersionMayHaveChangedBack() {
+        for (long version : List.of(10L, 11L)) {
+            RowMerge merge = mergeVersionedRow(version, "{'price':10,'title':'a'}");
+
+            assertThatThrownBy(() -> assertThat(merge.conflict()).contains("[price]"))
+                    .isInstanceOf(AssertionError.class);
+        }
+    }
+
+    /** The base has the external version 10, and home has changed its price from 10 to 20 without a version. */
+    private static RowMerge mergeVersionedRow(long version, String source) {
+        Put base = new Put(10, 1, "a", 10, createPut(10, "{'price':10,'title':'a'}").source());
+        Put row = new Put(0, 1, "a", version, createPut(version, source).source());
+        Put stored = new Put(
+                FORK_SEQ_NO + 11, 1, "a", 11, ExternalVersion.parseText("10:earlier_put"), createPut(11, "{'price':20,'title':'a'}").source());
+        return replayWrites(new DocumentHistory(row, base, FORK_SEQ_NO, FORK_SEQ_NO, true), stored);
     }
 
     @Test
