@@ -86,5 +86,6 @@ Their stored version is *inexact*: 11 may be the database's 11, or its 10 and on
 | equal `external` delete | yes | **yes** | as above |
 
 The position of the last put identifies the second column, so no format changes. A versioned write to such a document is always a put, which makes its version exact.
+An export marks a document of the first column as `N:earlier_put` with `_version` N, because `load` changes its position ([1602](bugs/1602-recovered-put-blocks-versioned-delete.md)).
 Letting an equal index operation of another source pass was built and undone ([1554](bugs/1554-assignment-and-equal-version-overwrite.md)).
 Storing version 10 at the first unversioned write was rejected: a retried index operation at 11 would undo that write, and an `external_gte` delete at 10 would remove version 11.

@@ -1,11 +1,12 @@
 """`restore --home` into an emptied region, while only a region that joined after the backup has the later writes.
 
-Expected: the write hold lasts, or `recover` exits with 1, until the write that eu serves is at home.
+Expected: the write hold lasts, or `recover` exits with 1, until the write that eu serves is at home. The steps that
+`recover` then names save it.
 With --control, us-west keeps its data. TIDEMARK_FIRST_PORT selects the ports.
 """
 
-from harness import IS_CONTROL, run_reproduction, send_request
-from operator_recovery_support import restore_in_us_west, run_recover
+from harness import IS_CONTROL, run_cli, run_reproduction, send_request
+from operator_recovery_support import read_current_sources, restore_in_us_west, run_recover
 from operator_restore_support import create_cluster
 from operator_support import (
     LOG_NODES,
@@ -15,6 +16,7 @@ from operator_support import (
     kill_nodes,
     log_step,
     refresh_region,
+    run_load,
     run_membership_command,
     start_nodes,
     wait_for_green,
@@ -50,7 +52,14 @@ def reproduce() -> list[str]:
         log_step(f"a write gets {write_status}; GET of b in us-west and eu: {statuses}; {get_health(newer_url)}")
         if result.returncode == 0 and write_status == 201 and statuses[0] != 200:
             return ["recover exited with 0 and ended the hold without the saved document b, which eu has"]
-        return []
+        if write_status == 429:
+            export_file = cluster.directory / "listings.ndjson"
+            run_cli("export", "--url", newer_url, "--backup", backup_directory, "--index=listings", "--to", export_file)
+            run_cli("reseed", "--url", url, "--discard-region-data")
+            run_load(url, "listings", export_file)
+            write_status = send_request("PUT", f"{url}/listings/_doc/c?timeout=10s", {"price": 3}).status
+        ids = sorted(read_current_sources(url, "listings"))
+        return [] if ids == ["a", "b", "c"] else [f"a write gets {write_status}, and us-west has the ids {ids}"]
 
 
 run_reproduction(reproduce)

@@ -2,7 +2,7 @@
 
 Every node is upgraded, except the gateway us-east-5. It and the upgraded gateway us-east-4 show a delete, and survive a
 restore on empty machines. Expected: neither shows the document during the hold. With --control, us-east-5 is upgraded too.
-With --no-witness, neither gateway is upgraded, which still fails.
+With --no-witness, neither gateway is upgraded.
 It needs TIDEMARK_PREVIOUS_HOME (0.4.0).
 """
 

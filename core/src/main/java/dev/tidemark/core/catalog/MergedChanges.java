@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param copiedSettings null if home has taken no cluster setting
  */
-public record MergedChanges(List<CopiedIndex> copiedIndexes, @Nullable CopiedSettings copiedSettings) {
+public record MergedChanges(
+        List<CopiedIndex> copiedIndexes, @Nullable CopiedSettings copiedSettings) {
     public record CopiedIndex(long id, History.Position position) {}
 
     public record CopiedSettings(Settings settings, History.Position position) {}
@@ -52,6 +53,7 @@ public record MergedChanges(List<CopiedIndex> copiedIndexes, @Nullable CopiedSet
 
     public MergedChanges recordSettings(Catalog survivor) {
         return new MergedChanges(
-                copiedIndexes, new CopiedSettings(survivor.settings(), survivor.history().findPosition(survivor.seqNo())));
+                copiedIndexes,
+                new CopiedSettings(survivor.settings(), survivor.history().findPosition(survivor.seqNo())));
     }
 }

@@ -45,7 +45,9 @@ public record WriteHold(
     /** Returns the hold for a restore of {@code saved}. A backup from within a hold also lacks the writes that this earlier hold awaited. */
     public static WriteHold createForBackup(Catalog saved, long backupSeqNo) {
         WriteHold earlier = saved.writeHold();
-        return earlier == null ? new WriteHold(backupSeqNo, List.of(), List.of(), false, 0) : new WriteHold(earlier.backupSeqNo(), List.of(), List.of(), false, 0, earlier.mergedChanges());
+        return earlier == null
+                ? new WriteHold(backupSeqNo, List.of(), List.of(), false, 0)
+                : new WriteHold(earlier.backupSeqNo(), List.of(), List.of(), false, 0, earlier.mergedChanges());
     }
 
     public WriteHold withReseedDeferred(boolean deferred) {
@@ -100,6 +102,8 @@ public record WriteHold(
                 .sorted()
                 .toList();
         long seqNo = loadedIndexNames.isEmpty() ? exportSeqNo : Math.min(loadedSeqNo, exportSeqNo);
-        return pending.isEmpty() ? null : new WriteHold(backupSeqNo, loaded, pending, reseedDeferred, seqNo, mergedChanges);
+        return pending.isEmpty()
+                ? null
+                : new WriteHold(backupSeqNo, loaded, pending, reseedDeferred, seqNo, mergedChanges);
     }
 }

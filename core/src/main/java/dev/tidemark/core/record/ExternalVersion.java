@@ -32,6 +32,19 @@ public record ExternalVersion(long value, Origin origin) {
         return value == version && origin == Origin.LAST_WRITE;
     }
 
+    /**
+     * Returns the external version of an exported document of release 0.3.0, whose {@code version} may include unversioned writes. No write
+     * of a client leaves this state, because one after an earlier put raises {@code _version}.
+     */
+    public static ExternalVersion ofInexactPut(long version) {
+        return new ExternalVersion(version, Origin.EARLIER_PUT);
+    }
+
+    /** Returns whether it equals {@code ofInexactPut(version)}. */
+    public boolean isInexactPut(long version) {
+        return value == version && origin == Origin.EARLIER_PUT;
+    }
+
     /** Returns a text such as {@code 10:earlier_put}. */
     public String formatText() {
         return value + ":" + origin.name().toLowerCase(Locale.ROOT);

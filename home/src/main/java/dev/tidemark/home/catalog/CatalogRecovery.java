@@ -179,7 +179,9 @@ public final class CatalogRecovery {
 
     private boolean isDefinitionLost(long id, @Nullable Entry homeEntry) {
         Definition last = describeDefinition(findEntry(survivor, id));
-        return (!Objects.equals(last, describeDefinition(findEntry(base, id))) || hasLostSettingChange(id) || earlierCopyIds.contains(id))
+        return (!Objects.equals(last, describeDefinition(findEntry(base, id)))
+                        || hasLostSettingChange(id)
+                        || earlierCopyIds.contains(id))
                 && !Objects.equals(last, describeDefinition(homeEntry));
     }
 
@@ -339,7 +341,9 @@ public final class CatalogRecovery {
                 .containsAll(
                         survivor.settings().get(HomeSettings.REPLICAS_BY_REGION).keySet());
         for (String key : listLostSettings()) {
-            if (streamEarlierSettings().anyMatch(earlier -> Objects.equals(values.get(key), earlier.values().get(key)))
+            if (streamEarlierSettings()
+                            .anyMatch(earlier -> Objects.equals(
+                                    values.get(key), earlier.values().get(key)))
                     && (hasEveryRegion || !key.equals(HomeSettings.REPLICAS_BY_REGION.key()))) {
                 values.compute(key, (_, _) -> survivor.settings().values().get(key));
             }
@@ -349,14 +353,13 @@ public final class CatalogRecovery {
 
     /** Returns the survivor's cluster settings at the shared position, and those that home has taken from a shorter export. */
     private Stream<Settings> streamEarlierSettings() {
-        return Stream.concat(
-                Stream.of(base.settings()),
-                earlierChanges.findSettings(survivor).stream());
+        return Stream.concat(Stream.of(base.settings()), earlierChanges.findSettings(survivor).stream());
     }
 
     private List<String> listLostSettings() {
         return streamEarlierSettings()
-                .flatMap(earlier -> listChangedKeys(earlier.values(), survivor.settings().values()).stream())
+                .flatMap(earlier ->
+                        listChangedKeys(earlier.values(), survivor.settings().values()).stream())
                 .distinct()
                 .sorted()
                 .toList();

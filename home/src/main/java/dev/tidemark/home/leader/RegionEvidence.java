@@ -125,7 +125,8 @@ final class RegionEvidence {
                     "home still holds writes: the regions " + unknownRegions + " have not reported, and may hold later"
                             + " writes. Reconnect them, start or drain their stopped gateways, and repeat the command, or"
                             + " accept that loss with --allow-missing-writes"
-                            + CheckWriteHoldRequest.describeNonMembers(unknownRegions, proposer.getCatalog().topology()));
+                            + CheckWriteHoldRequest.describeNonMembers(
+                                    unknownRegions, proposer.getCatalog().topology()));
         }
     }
 
@@ -188,7 +189,8 @@ final class RegionEvidence {
                                     > entry.getValue().size() / 2);
         }
         // Only the configuration file may name a region that joined after the backup, and alone has the lost writes.
-        Map<String, List<String>> exportedRelays = Objects.requireNonNullElse(coverage.votingRelaysByRegion(), Map.of());
+        Map<String, List<String>> exportedRelays =
+                Objects.requireNonNullElse(coverage.votingRelaysByRegion(), Map.of());
         configuredRegions.stream()
                 .filter(region -> !topology.listRegions().contains(region) && !exportedRelays.containsKey(region))
                 .forEach(region -> relaysByRegion.put(region, List.of()));

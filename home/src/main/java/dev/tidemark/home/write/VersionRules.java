@@ -35,7 +35,8 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
         ExternalVersion stored = current.externalVersion();
         long nextVersion = current.version() == Long.MAX_VALUE ? Long.MAX_VALUE : current.version() + 1;
         boolean live = current.kind() == Kind.LIVE;
-        boolean lastWriteHadVersion = stored.origin() == Origin.LAST_WRITE;
+        boolean lastWriteHadVersion =
+                stored.origin() == Origin.LAST_WRITE || (live && stored.isInexactPut(current.version()));
         ExternalVersion exported = condition.exportedExternalVersion();
         if (exported != null && exported.origin() == Origin.LOST_DELETE) {
             Origin origin = catalog.supports(ClusterVersion.V0_5) ? Origin.LOST_DELETE : Origin.EARLIER_DELETE;
@@ -93,7 +94,9 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
         return switch (stored.origin()) {
             case LAST_WRITE ->
                 gte || (stored.isImpliedBy(current.version()) && current.seqNo() < catalog.exactVersionsSeqNo());
-            case EARLIER_PUT -> (gte || hasInexactVersion(current)) && !isDefaultLoadRow(condition);
+            case EARLIER_PUT ->
+                stored.isInexactPut(current.version())
+                        || ((gte || hasInexactVersion(current)) && !isDefaultLoadRow(condition));
             // A repeated delete must not remove the document that has been created since. Until a tombstone refuses
             // replays, that may be one.
             case EARLIER_DELETE, LOST_DELETE ->

@@ -265,7 +265,8 @@ class CatalogRecoveryTest {
         home = home.withWriteHold(
                 home.writeHold().recordLoad("orders", List.of("items", "orders", "added"), SHARED_SEQ_NO, 200));
         survivor = survivor.withIndexes(base.indexes());
-        base = base.withIndexes(Stream.concat(base.indexes().stream(), Stream.of(copy)).toList());
+        base = base.withIndexes(
+                Stream.concat(base.indexes().stream(), Stream.of(copy)).toList());
 
         recoverCatalog("index [added] was deleted for good");
 

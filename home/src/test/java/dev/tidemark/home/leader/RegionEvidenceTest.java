@@ -125,8 +125,8 @@ class RegionEvidenceTest {
         configureAddedRegion();
         assertUnknown("[asia]", () -> completeHold(NO_EXPORT));
         assertThatThrownBy(() -> completeHold(NO_EXPORT)).hasMessageContainingAll("'export'", "cluster.yaml");
-        var earlierExport =
-                new ExportCoverage(lostHistory.epochs(), EXPORT_SEQ_NO, Map.of("eu", List.of("eu-1")), "us", null, false);
+        var earlierExport = new ExportCoverage(
+                lostHistory.epochs(), EXPORT_SEQ_NO, Map.of("eu", List.of("eu-1")), "us", null, false);
         assertUnknown("[asia]", () -> recordLoad("items", earlierExport, "items"));
 
         assertThat(completeHold(ExportCoverage.createEmpty("us", true))).isNull();
@@ -136,9 +136,11 @@ class RegionEvidenceTest {
     void takesTheExportOfAConfiguredRegionForItsReport() {
         configureAddedRegion();
         List<String> relays = List.of("asia-1", "asia-2", "asia-3");
-        var coverage = new ExportCoverage(lostHistory.epochs(), EXPORT_SEQ_NO, Map.of("asia", relays), "us", null, false);
+        var coverage =
+                new ExportCoverage(lostHistory.epochs(), EXPORT_SEQ_NO, Map.of("asia", relays), "us", null, false);
 
-        assertThat(recordLoad("items", coverage.withCoveredRelays(relays), "items")).isNull();
+        assertThat(recordLoad("items", coverage.withCoveredRelays(relays), "items"))
+                .isNull();
     }
 
     /** Every member has reported afterwards. */

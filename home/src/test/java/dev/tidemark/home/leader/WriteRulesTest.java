@@ -217,6 +217,31 @@ class WriteRulesTest {
     }
 
     @Test
+    void treatsALoadedDocumentOfAnEarlierReleaseAsOneThatItHasStored() {
+        SimulatedHome home = new SimulatedHome(1, Map.of());
+        home.createIndex(INDEX_NAME, "{}");
+        WriteCondition row = new WriteCondition(
+                VersionType.EXTERNAL_GTE, 11L, null, null, Long.MAX_VALUE, true, ExternalVersion.ofInexactPut(11));
+        WriteCondition tenth = new WriteCondition(VersionType.EXTERNAL, 10L, null, null);
+        WriteCondition eleventh = new WriteCondition(VersionType.EXTERNAL, 11L, null, null);
+        WriteCondition replay = new WriteCondition(VersionType.EXTERNAL_GTE, 11L, null, null);
+        for (String id : List.of("sold", "replayed", "viewed")) {
+            home.write(withCondition(createIndexWrite(id, "{'views':1}"), row));
+        }
+
+        assertThat(home.write(
+                        withCondition(createIndexWrite("sold", "{}"), eleventh),
+                        withCondition(createDelete("sold"), tenth),
+                        withCondition(createDelete("sold"), eleventh),
+                        withCondition(createIndexWrite("replayed", "{}"), replay),
+                        withCondition(createDelete("replayed"), eleventh),
+                        createUpdate("viewed", "{'doc':{'views':2}}"),
+                        withCondition(createIndexWrite("viewed", "{}"), replay)))
+                .map(WriteResult::getHttpStatus)
+                .containsExactly(409, 409, 200, 200, 409, 200, 409);
+    }
+
+    @Test
     void acceptsOnlyADeleteAtTheNextExternalVersionAfterOneUpdateOfAnEarlierRelease() {
         SimulatedHome home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
         home.createIndex(INDEX_NAME, "{}");

@@ -48,11 +48,20 @@ final class ExportWriter {
         } else {
             row.putNull("_source");
         }
-        writeRow(row);
+        writeRow(row, record.seqNo());
     }
 
-    /** The {@code _source} of a delete is null. */
-    void writeRow(ObjectNode row) throws IOException {
+    /** The {@code _source} of a delete is null. {@code seqNo} is the position of the row's last write, or 0 for a derived delete. */
+    void writeRow(ObjectNode row, long seqNo) throws IOException {
+        // At its new position, a document of release 0.3.0 would count as one with an exact external version.
+        if (seqNo < versionedDeletes.separateVersionsSeqNo()
+                && !row.path("_source").isNull()
+                && !row.has(ExternalVersion.FIELD_NAME)) {
+            row.put(
+                    ExternalVersion.FIELD_NAME,
+                    ExternalVersion.ofInexactPut(row.required("_version").asLong())
+                            .formatText());
+        }
         writeLine(row);
         if (row.path("_source").isNull()) {
             deleteCount++;

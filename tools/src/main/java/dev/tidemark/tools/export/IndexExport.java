@@ -362,7 +362,8 @@ public final class IndexExport {
                 lastSeqNo = hit.requiredAt("/sort/0").asLong();
                 if (!tail.containsId(hit.required("_id").asString())) {
                     output.writeRow(
-                            ((ObjectNode) hit).retain("_id", "_version", ExternalVersion.FIELD_NAME, "_source"));
+                            ((ObjectNode) hit).retain("_id", "_version", ExternalVersion.FIELD_NAME, "_source"),
+                            lastSeqNo);
                 }
             }
             pageSize = Math.min(MAX_HIT_PAGE_SIZE, pageSize + 1);
@@ -412,10 +413,12 @@ public final class IndexExport {
                             0,
                             new ExternalVersion(0, ExternalVersion.Origin.LOST_DELETE)));
                 } else {
-                    output.writeRow(Json.MAPPER
-                            .createObjectNode()
-                            .put("_id", record.id())
-                            .putNull("_source"));
+                    output.writeRow(
+                            Json.MAPPER
+                                    .createObjectNode()
+                                    .put("_id", record.id())
+                                    .putNull("_source"),
+                            0);
                 }
             }
             start += page.size();

@@ -54,7 +54,7 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
     static boolean isNextWrite(DocumentRecord earlier, DocumentRecord later) {
         ExternalVersion external = earlier.externalVersion();
         return later.version() - earlier.version() == 1
-                && (external.origin() != Origin.LAST_WRITE
+                && ((external.origin() != Origin.LAST_WRITE && !external.isInexactPut(earlier.version()))
                         || later.externalVersion().equals(new ExternalVersion(external.value(), Origin.EARLIER_PUT)));
     }
 

@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * @param writtenIndexIds the retained indexes that may have writes after that position, which only {@code recover} exports
  * @param storedIndexIds every live or retained index at the end of the lost history; null in the file of an earlier build
  */
-public record UnexportedChanges(EncodedCatalog base, EncodedCatalog survivor, List<Long> writtenIndexIds, @Nullable List<Long> storedIndexIds) {
+public record UnexportedChanges(
+        EncodedCatalog base,
+        EncodedCatalog survivor,
+        List<Long> writtenIndexIds,
+        @Nullable List<Long> storedIndexIds) {
     static UnexportedChanges fetchChanges(SurvivingHistory history, Catalog base, Catalog survivor, long sharedSeqNo)
             throws IOException {
         LongPredicate isRemoved = id -> survivor.findIndex(id).isEmpty()
@@ -89,8 +93,10 @@ public record UnexportedChanges(EncodedCatalog base, EncodedCatalog survivor, Li
         ids.removeAll(base.collectStoredIndexIds());
         ids.removeAll(survivorIndexIds);
         Catalog copies = selectIndexes(home, ids::contains);
-        return base.withIndexes(Stream.concat(base.indexes().stream(), copies.indexes().stream()).toList())
-                .withDeletedIndexes(Stream.concat(base.deletedIndexes().stream(), copies.deletedIndexes().stream()).toList());
+        return base.withIndexes(Stream.concat(base.indexes().stream(), copies.indexes().stream())
+                        .toList())
+                .withDeletedIndexes(Stream.concat(base.deletedIndexes().stream(), copies.deletedIndexes().stream())
+                        .toList());
     }
 
     static Catalog selectIndexes(Catalog catalog, LongPredicate isSelected) {

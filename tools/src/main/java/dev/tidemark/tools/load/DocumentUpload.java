@@ -99,6 +99,13 @@ public final class DocumentUpload {
                     && Objects.equals(version, external.value());
         }
 
+        /** The same for a live document of that release. */
+        boolean isLegacyPut() {
+            DocumentRecord record = toRecord();
+            return record instanceof DocumentRecord.Put
+                    && record.externalVersion().isInexactPut(record.version());
+        }
+
         Item toUnversionedDelete() {
             return new Item(lineNumber, id, null, null, new byte[0]);
         }
@@ -256,7 +263,8 @@ public final class DocumentUpload {
                 action.put("version", Objects.requireNonNullElse(item.version(), INITIAL_VERSION))
                         .put("version_type", "external_gte");
             }
-            if (item.externalVersion() != null && !(priority == null && item.isLegacyDelete())) {
+            if (item.externalVersion() != null
+                    && !(priority == null && (item.isLegacyDelete() || item.isLegacyPut()))) {
                 action.put(ExternalVersion.FIELD_NAME, item.externalVersion());
             }
             boolean deletes = item.source().length == 0;

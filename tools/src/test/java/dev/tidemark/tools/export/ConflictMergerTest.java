@@ -7,17 +7,14 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.History;
-import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.ExternalVersion;
-import dev.tidemark.protocol.history.ServedIndex;
 import dev.tidemark.protocol.history.StoredDocuments;
 import dev.tidemark.protocol.history.WritePage;
 import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.load.DocumentUpload.Item;
 import dev.tidemark.tools.load.DocumentUpload.Totals;
-import dev.tidemark.tools.load.Row;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -122,10 +119,29 @@ class ConflictMergerTest {
 
     private Totals mergeRow(Item row) throws IOException {
         var header = new ExportHeader(
-                ExportHeader.FORMAT_VERSION, FORK_SEQ_NO, FORK_SEQ_NO + 1, History.EMPTY.appendEpoch(7, 1).epochs(),
-                ExportTargetTest.createIndex(INDEX_ID), 0, null, List.of(), Map.of(), null, true, null, null, null, null, List.of(), 0, 0, null, false);
+                ExportHeader.FORMAT_VERSION,
+                FORK_SEQ_NO,
+                FORK_SEQ_NO + 1,
+                History.EMPTY.appendEpoch(7, 1).epochs(),
+                ExportTargetTest.createIndex(INDEX_ID),
+                0,
+                null,
+                List.of(),
+                Map.of(),
+                null,
+                true,
+                null,
+                null,
+                null,
+                null,
+                List.of(),
+                0,
+                0,
+                null,
+                false);
         var merger = new ConflictMerger(
-                client.openTarget(URI.create("http://127.0.0.1:" + gateway.getAddress().getPort())),
+                client.openTarget(
+                        URI.create("http://127.0.0.1:" + gateway.getAddress().getPort())),
                 "items",
                 INDEX_ID,
                 new MergeBase(null, null, header, new EarlierRecovery(null, FORK_SEQ_NO)),
@@ -145,7 +161,10 @@ class ConflictMergerTest {
 
     private WritePage readLogPage(HttpExchange exchange) {
         long requestedSeqNo = Long.parseLong(exchange.getRequestURI().getQuery().replaceAll(".*after=", ""));
-        Put next = log.stream().filter(put -> put.seqNo() > requestedSeqNo).findFirst().orElseThrow();
+        Put next = log.stream()
+                .filter(put -> put.seqNo() > requestedSeqNo)
+                .findFirst()
+                .orElseThrow();
         if (next.seqNo() <= FORK_SEQ_NO) {
             return WritePage.fromRecords(requestedSeqNo, FORK_SEQ_NO, List.of(next));
         }
@@ -161,9 +180,14 @@ class ConflictMergerTest {
         if (!concurrentSources.isEmpty()) {
             appendWrite(concurrentSources.remove());
         }
-        Map<String, ?> result = log.getLast().seqNo() > action.path("if_max_seq_no").asLong(Long.MAX_VALUE)
-                ? Map.of("status", 409, "error", Map.of("type", "version_conflict_engine_exception", "reason", "conflict"))
-                : Map.of("status", 200, "_seq_no", appendWrite(lines[1]));
+        Map<String, ?> result =
+                log.getLast().seqNo() > action.path("if_max_seq_no").asLong(Long.MAX_VALUE)
+                        ? Map.of(
+                                "status",
+                                409,
+                                "error",
+                                Map.of("type", "version_conflict_engine_exception", "reason", "conflict"))
+                        : Map.of("status", 200, "_seq_no", appendWrite(lines[1]));
         return Map.of("items", List.of(Map.of("index", result)));
     }
 

@@ -170,10 +170,16 @@ class DocumentHistoryTest {
 
     /** The base has the external version 10, and home has changed its price from 10 to 20 without a version. */
     private static RowMerge mergeVersionedRow(long version, String source) {
-        Put base = new Put(10, 1, "a", 10, createPut(10, "{'price':10,'title':'a'}").source());
+        Put base = new Put(
+                10, 1, "a", 10, createPut(10, "{'price':10,'title':'a'}").source());
         Put row = new Put(0, 1, "a", version, createPut(version, source).source());
         Put stored = new Put(
-                FORK_SEQ_NO + 11, 1, "a", 11, ExternalVersion.parseText("10:earlier_put"), createPut(11, "{'price':20,'title':'a'}").source());
+                FORK_SEQ_NO + 11,
+                1,
+                "a",
+                11,
+                ExternalVersion.parseText("10:earlier_put"),
+                createPut(11, "{'price':20,'title':'a'}").source());
         return replayWrites(new DocumentHistory(row, base, FORK_SEQ_NO, FORK_SEQ_NO, true), stored);
     }
 

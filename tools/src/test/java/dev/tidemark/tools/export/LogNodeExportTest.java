@@ -238,6 +238,19 @@ class LogNodeExportTest {
         assertThat(output.toString().contains("2:earlier_delete")).isEqualTo(expectsMark);
     }
 
+    @ParameterizedTest
+    @CsvSource({"V0_3, true", "V0_5, false"})
+    void marksTheVersionOfADocumentOfRelease030AsInexact(ClusterVersion clusterVersion, boolean expectsMark)
+            throws IOException {
+        var put = new DocumentRecord.Put(FENCED_SEQ_NO - 1, INDEX_ID, "listing", 11, new byte[] {'{', '}'});
+        var store = new SingleDocumentStore(FENCED_SEQ_NO, CATALOG.withClusterVersion(clusterVersion), put);
+        StringWriter output = new StringWriter();
+
+        new LogNodeExport(openTarget(), store, 1, "items", _ -> {}).writeRows(output);
+
+        assertThat(output.toString().contains("11:earlier_put")).isEqualTo(expectsMark);
+    }
+
     @Test
     void mergesARowWithACounterUpdate(@TempDir Path directory) throws IOException {
         homeDocument = VIEWED;

@@ -46,19 +46,20 @@ class RecoveryPlanTest {
         Catalog lost = BASE.withHistory(History.EMPTY.appendEpoch(7, 1));
         MergedChanges changes = MergedChanges.NONE
                 .recordIndexes(lost.withSeqNo(10), List.of(6L, 7L, 9L))
-                .recordIndexes(lost.withHistory(lost.history().appendEpoch(8, 11)).withSeqNo(12), List.of(12L))
+                .recordIndexes(
+                        lost.withHistory(lost.history().appendEpoch(8, 11)).withSeqNo(12), List.of(12L))
                 .recordIndexes(lost.withSeqNo(30), List.of(30L));
         Catalog home = BASE.withIndexes(indexes)
                 .withDeletedIndexes(List.of(createDeletion(9, 10)))
-                .withWriteHold(WriteHold.WITHOUT_BACKUP.recordMerge(
-                        changes, List.of()));
+                .withWriteHold(WriteHold.WITHOUT_BACKUP.recordMerge(changes, List.of()));
         EncodedCatalog unchanged = EncodedCatalog.encodeCatalog(lost.withSeqNo(20));
 
         CatalogTransition transition =
                 new UnexportedChanges(unchanged, unchanged, List.of(), List.of(6L)).createTransition(home, 5);
 
         assertThat(transition.base().decodeCatalog().collectStoredIndexIds()).containsExactlyInAnyOrder(7L, 9L);
-        assertThat(transition.survivor().decodeCatalog().collectStoredIndexIds()).isEmpty();
+        assertThat(transition.survivor().decodeCatalog().collectStoredIndexIds())
+                .isEmpty();
     }
 
     @Test
