@@ -4,7 +4,7 @@ The new home changes a price from 10 to 20. The cut-off old home then confirms 1
 Expected: `load` saves or names the price. With --control, the second put has version 12.
 """
 
-from harness import IS_CONTROL, Cluster, run_cli, run_reproduction, send_request
+from harness import IS_CONTROL, run_cli, run_reproduction, send_request
 from operator_recovery_support import (
     export_log_node,
     read_current_sources,
@@ -12,6 +12,7 @@ from operator_recovery_support import (
     restore_in_us_west,
     wait_for_fence,
 )
+from operator_restore_support import create_cluster
 from operator_support import create_backup, create_index, describe_result, log_step, refresh_region, wait_for_leader
 from upgrade_support import require_status
 
@@ -22,7 +23,7 @@ def put_price(url: str, price: int, version: int) -> None:
 
 
 def reproduce() -> list[str]:
-    with Cluster("--regions", 2, "--rtt", "30ms") as cluster:
+    with create_cluster(2) as cluster:
         old_url, url = cluster.get_url(), cluster.get_url("us-west")
         create_index(old_url, "listings")
         backup_directory = create_backup(cluster)

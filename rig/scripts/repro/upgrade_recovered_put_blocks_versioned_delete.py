@@ -14,9 +14,6 @@ from operator_support import get_health, log_step, refresh_region, wait_for_lead
 from upgrade_support import Deployment, get_previous_home, require_status
 
 DOCUMENT_PATH = "/listings/_doc/1?version_type=external&version="
-DEFINITION = {"settings": {"number_of_shards": 1}}
-if "--counter" in sys.argv:
-    DEFINITION["mappings"] = {"properties": {"views": {"type": "long"}}}
 EARLIER_PATH = "/listings/_doc/0?version_type=external&version="
 
 
@@ -26,7 +23,7 @@ def reproduce() -> list[str]:
         backup_directory = deployment.directory / "backup"
         deployment.start_nodes(previous_cli)
         deployment.require_green()
-        require_status(deployment.send_request("PUT", "/listings", DEFINITION), 200)
+        require_status(deployment.send_request("PUT", "/listings", {"settings": {"number_of_shards": 1}}), 200)
         require_status(deployment.send_request("PUT", f"{EARLIER_PATH}10", {"views": 0}), 201)
         require_status(deployment.send_request("POST", "/listings/_update/0", {"doc": {"views": 1}}), 200)
         if not IS_CONTROL:
