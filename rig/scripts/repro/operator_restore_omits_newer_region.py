@@ -55,7 +55,6 @@ def reproduce() -> list[str]:
         if write_status == 429:
             export_file = cluster.directory / "listings.ndjson"
             run_cli("export", "--url", newer_url, "--backup", backup_directory, "--index=listings", "--to", export_file)
-            run_cli("reseed", "--url", url, "--discard-region-data")
             run_load(url, "listings", export_file)
             write_status = send_request("PUT", f"{url}/listings/_doc/c?timeout=10s", {"price": 3}).status
         ids = sorted(read_current_sources(url, "listings"))

@@ -28,8 +28,8 @@ public record CheckWriteHoldRequest(ExportCoverage coverage) implements Request<
         return regions.isEmpty()
                 ? ""
                 : ". The regions " + regions + " are no members of the restored cluster, and may not know home's"
-                        + " address. If one joined after the backup, run 'export' through its gateway, and then 'reseed'"
-                        + " and 'load' through this one. If one was removed or never joined, delete it from the log"
+                        + " address. If one joined after the backup, run 'export' through its gateway, and then 'load'"
+                        + " through this one. If one was removed or never joined, delete it from the log"
                         + " nodes' cluster.yaml, and restart them";
     }
 
