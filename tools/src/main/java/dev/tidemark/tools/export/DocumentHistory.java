@@ -96,7 +96,8 @@ final class DocumentHistory {
             Set<String> paths = FieldMerge.collectChangedPaths(
                     state instanceof Put previous ? previous.source() : FieldMerge.EMPTY_SOURCE, put.source());
             changedPaths.addAll(paths);
-            if (put.externalVersion().origin() != ExternalVersion.Origin.LAST_WRITE) {
+            if (put.externalVersion().origin() != ExternalVersion.Origin.LAST_WRITE
+                    || !put.externalVersion().equals(row.externalVersion())) {
                 unversionedPaths.addAll(paths);
             }
         }

@@ -11,7 +11,7 @@ import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The three-way merge of two sources that descend from one. Objects merge by member, and an array is one value. */
+/** The three-way merge of two sources that descend from one. Objects merge by member, and an array or a geo point is one value. */
 final class FieldMerge {
     static final byte[] EMPTY_SOURCE = {'{', '}'};
 
@@ -69,14 +69,14 @@ final class FieldMerge {
             JsonNode baseValue = base.path(name);
             JsonNode rowValue = row.path(name);
             JsonNode homeValue = home.path(name);
-            if (rowValue.equals(homeValue) && !rowValue.isObject()) {
+            if (rowValue.equals(homeValue) && !mergesByMember(rowValue)) {
                 if (rowValue.isNumber()) {
                     equalNumberPaths.add(prefix + name);
                 }
             } else if (homeChanges.stream()
                     .anyMatch(other -> overlapsPath(name, other) && !Objects.equals(row.get(other), home.get(other)))) {
                 conflictingPaths.add(prefix + name);
-            } else if (rowValue.isObject() && homeValue instanceof ObjectNode homeObject) {
+            } else if (mergesByMember(rowValue) && homeValue instanceof ObjectNode homeObject) {
                 mergeMembers(prefix + name + ".", baseValue, rowValue, homeObject);
             } else if (!homeChanges.contains(name) && !containsPath(homePaths, prefix + name)) {
                 mergedPaths.add(prefix + name);
@@ -89,6 +89,11 @@ final class FieldMerge {
                 conflictingPaths.add(prefix + name);
             }
         }
+    }
+
+    /** One coordinate from each side would be a point that neither has confirmed. */
+    private static boolean mergesByMember(JsonNode value) {
+        return value.isObject() && !(value.size() == 2 && value.has("lat") && value.has("lon"));
     }
 
     /** Also holds if {@code paths} has an object around {@code path}, or a member of it. */

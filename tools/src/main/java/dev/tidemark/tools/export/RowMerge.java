@@ -75,17 +75,19 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
                 : NONE;
     }
 
-    /** For equal sources without a base, each number of which both homes may have counted up. */
+    /** For equal sources without a base, each number of which both homes may have counted up. Home takes a higher external version. */
     private static RowMerge compareNumbers(Put row, Put current, HomeChanges home) {
         FieldMerge fields = new FieldMerge(FieldMerge.EMPTY_SOURCE, row.source(), current.source(), Set.of());
-        return new RowMerge(null, describeEqualNumbers(fields, row, current, home));
+        boolean isNewer =
+                row.externalVersion().value() > current.externalVersion().value();
+        return new RowMerge(
+                isNewer ? createWrite(row, current, fields) : null, describeEqualNumbers(fields, row, current, home));
     }
 
     private static RowMerge mergePuts(Put base, Put row, Put current, HomeChanges home, boolean mayBeRecreated) {
-        long baseExternal = base.externalVersion().value();
         long rowExternal = row.externalVersion().value();
         long currentExternal = current.externalVersion().value();
-        boolean bothAreVersioned = rowExternal > baseExternal && currentExternal > baseExternal;
+        boolean bothAreVersioned = hasVersionedChange(base, row) && hasVersionedChange(base, current);
         FieldMerge fields = new FieldMerge(base.source(), row.source(), current.source(), home.paths());
         // The later write may have replaced the whole source or only some fields, and no state tells which.
         if (bothAreVersioned && rowExternal != currentExternal) {
@@ -119,7 +121,13 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
                 conflicts.isEmpty() ? null : String.join(", and ", conflicts));
     }
 
-    /** Returns null if there are none, except those that a feed has set in both homes, at home with the row's external version or a later one. */
+    /** A put with {@code external_gte} can change the source under the external version of {@code base}. */
+    private static boolean hasVersionedChange(Put base, Put later) {
+        return later.externalVersion().value() > base.externalVersion().value()
+                || (later.externalVersion().origin() == Origin.LAST_WRITE && !hasSameSource(base, later));
+    }
+
+    /** Returns null if there are none, except those that a feed has set in both homes, by the write with the row's external version. */
     private static @Nullable String describeEqualNumbers(FieldMerge fields, Put row, Put current, HomeChanges home) {
         boolean hasSameFeed = home.isComplete()
                 && row.externalVersion().origin() == Origin.LAST_WRITE

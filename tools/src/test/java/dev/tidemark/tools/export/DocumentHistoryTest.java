@@ -137,8 +137,22 @@ class DocumentHistoryTest {
         Put row = new Put(FORK_SEQ_NO + 11, 1, "a", 11, source);
         Put later = new Put(FORK_SEQ_NO + 12, 1, "a", 12, source);
 
-        assertThat(mergeRow(row, later)).isEqualTo(RowMerge.NONE);
-        assertThat(mergeRow(row, VIEWED, later).conflict()).contains("numbers in [views]");
+        assertThat(mergeRow(row, row, later)).isEqualTo(RowMerge.NONE);
+        assertThat(mergeRow(row, later).conflict()).contains("numbers in [views, price]");
+        assertThat(mergeRow(row, VIEWED, row, later).conflict()).contains("numbers in [views]");
+    }
+
+    @Test
+    void namesAnEqualIncrementBeforeACommonVersionedWrite() {
+        Put increment = new Put(FORK_SEQ_NO + 12, 1, "a", 12, VIEWED.source());
+        Put common = new Put(
+                FORK_SEQ_NO + 13,
+                1,
+                "a",
+                13,
+                createPut(13, "{'status':'open','views':1,'price':3}").source());
+
+        assertThat(mergeRow(common, increment, common).conflict()).contains("numbers in [views]");
     }
 
     @Test

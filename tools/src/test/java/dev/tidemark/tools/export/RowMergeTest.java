@@ -36,6 +36,9 @@ class RowMergeTest {
             {'o':{'a':1}}       | {'o':{'a':2}}       | {}                  |                           | other values of [o]
             {'o':{'a':1}}       | {'o':{'a':2}}       | {'o':{'a':3}}       |                           | other values of [o.a]
             {}                  | {'o.a':2}           | {'o':{'a':3}}       |                           | other values of [o.a]
+            {'p':{'lat':1,'lon':1}} | {'p':{'lat':2,'lon':1}} | {'p':{'lat':1,'lon':3}} |       | other values of [p]
+            {'p':{'lat':1,'lon':1}} | {'p':{'lat':2,'lon':1}} | {'p':{'lat':2,'lon':1}} |       |
+            {'p':{'lat':1,'lon':1}} | {'p':{'lat':2,'lon':1}} | {'p':{'lat':1,'lon':1},'b':1} | {'p':{'lat':2,'lon':1},'b':1} |
             {'n':0}             | {'n':1}             | {'n':1}             |                           | same numbers in [n]
             {'o':{'n':0}}       | {'o':{'n':1}}       | {'o':{'n':1}}       |                           | same numbers in [o.n]
             """)
@@ -82,6 +85,33 @@ class RowMergeTest {
                 .isEqualTo(new RowMerge(null, "has the external version 10 in this row, and 11 at home"));
         assertThat(mergeRow(BASE, second, first).conflict()).contains("external version 11");
         assertThat(mergeRow(BASE, second, second)).isEqualTo(UNCHANGED);
+    }
+
+    @Test
+    void doesNotMixAPutThatRepeatsTheVersionOfTheBaseWithALaterVersion() {
+        Put base = createVersionedPut(10, "{'price':10,'status':'open'}");
+        Put repeated = createVersionedPut(10, "{'price':15,'status':'open'}");
+        Put later = createVersionedPut(12, "{'price':10,'status':'sold'}");
+
+        assertThat(RowMerge.mergeRow(base, repeated, later, NO_CHANGES, true))
+                .isEqualTo(new RowMerge(null, "has the external version 10 in this row, and 12 at home"));
+        assertThat(RowMerge.mergeRow(base, later, repeated, NO_CHANGES, true))
+                .isEqualTo(new RowMerge(null, "has the external version 12 in this row, and 10 at home"));
+    }
+
+    @Test
+    void keepsTheHigherExternalVersionOfAnIdThatBothHomesCreatedAlike() {
+        Put fifth = createVersionedPut(5, "{'status':'reserved'}");
+        Put seventh = createVersionedPut(7, "{'status':'reserved'}");
+
+        assertThat(mergeRow(null, seventh, fifth))
+                .extracting(
+                        merge -> merge.write() == null
+                                ? null
+                                : merge.write().externalVersion().value(),
+                        RowMerge::conflict)
+                .containsExactly(7L, null);
+        assertThat(mergeRow(null, fifth, seventh)).isEqualTo(UNCHANGED);
     }
 
     @Test
