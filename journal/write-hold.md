@@ -30,6 +30,7 @@ That check alone missed a `_delete_by_query` without matches, which sends no wri
 | Confirmed | Otherwise, a voting relay has entered home's epoch, or a majority has reported a history that the export covers. For a region that the backup lacks, it suffices that the export has read those relays' logs. | May end |
 | Unknown | Otherwise, and in the first seconds of a term | Stays, unless it is the backup's home and home has moved |
 
+The hold also awaits each region that only the leader's `cluster.yaml` names ([1651](bugs/1651-restore-omits-newer-region.md)).
 Only `--allow-missing-writes` and `resume-writes --skip-exports` override that. Reports are not stored: under a new leader every region is unknown again, which is safe.
 
 | option | why not |

@@ -1,4 +1,4 @@
-# 1651. After `restore --home` into an emptied region, `recover` omits a surviving newer region (open)
+# 1651. After `restore --home` into an emptied region, `recover` omitted a surviving newer region
 
 **Found by** an independent model, by reading, and reproduced on real processes with a model tester's script: in two of two runs, and not under `--control`.
 
@@ -6,6 +6,14 @@
 
 **Cause,** by reading. Neither the backup nor the emptied region knows `eu`, and `eu` does not know the restored log nodes. So nobody reports to the hold, and nobody is awaited.
 
-**Open.** No fix has been tried. `restore --replace-topology` with the surviving region works, and is in the manual. Left to try: the hold also awaits every region of the restored nodes' `cluster.yaml` that the backup lacks, as the poll of [501](501-second-home-is-never-fenced.md) does.
+**Fix.** The hold also awaits each region of the leader's `cluster.yaml` that neither home's topology nor the export's names (`RegionEvidence`). Such a region may be unable to report, so the refusal names the steps: `export` through its gateway, and `load` through home's.
 
-**Test.** `operator_restore_omits_newer_region` is expected to fail.
+**Wrong guess.** The first message also advised `reseed`. On real processes that got 409, because no reachable region had a mismatch.
+
+**Rejected.** Skipping a region whose nodes the backup lists as removed: it may have joined again after the backup.
+
+**Cost.** A region that was removed or has never joined, and is still in `cluster.yaml`, makes `recover` and the last `load` fail after 30 s. The message says to delete it there and restart the log nodes; `--allow-missing-writes` also ends the hold. Only a unit test covers that case.
+
+**The limit** is that of [894](894-recover-ignores-added-region.md): nothing names a region that the leader's `cluster.yaml` lacks too.
+
+**Tests.** `RegionEvidenceTest.awaitsARegionThatOnlyTheConfigurationNames` and `takesTheExportOfAConfiguredRegionForItsReport`; `models/write_hold.pml` with `IGNORE_CONFIGURED`; `operator_restore_omits_newer_region`, which also follows the named steps.
