@@ -22,7 +22,10 @@
  *   SINGLE_REGION         topology 1 lacks the region, and so does cluster.yaml, or it is not consulted
  *   POLL_TIMEOUT          a recovery stops waiting for the relays if it knows no other log node
  *
- * STALE_REGION adds a region that was removed or rolled back, and answers with topology 1. REQUIRED_REGION_COUNT regions must answer: 2 if
+ * REMOVED_REGION adds a region that is removed at any moment, hears of that and of any later topologies, and answers with the last one.
+ * With COUNTS_REMOVED, that answer counts as a region's, although its topology lacks the region.
+ *
+ * STALE_REGION adds a region that was rolled back or has not heard of its removal, and answers with topology 1. REQUIRED_REGION_COUNT regions must answer: 2 if
  * there are three or more other regions, and otherwise 1.
  *
  * FROZEN adds a rule that is not built: a flag in the catalog forbids every later move, and a disk with that flag asks no relay.
@@ -39,6 +42,8 @@
 
 byte topology = 1, old_member_count = OLD_COUNT, new_member_count;
 byte stored[3] = 1;
+byte removal_topology;
+bool removed_answered;
 bool relay_emptied, frozen, copied_frozen;
 
 /* The old nodes' disks, and their recovery. */
@@ -69,6 +74,8 @@ bool rebooted, answered[3], answered_with_disk[3];
 
 #ifdef STALE_REGION
 #define ANSWERED_REGION_COUNT (HAS_ANSWERED + 1)
+#elif defined(COUNTS_REMOVED)
+#define ANSWERED_REGION_COUNT (HAS_ANSWERED + removed_answered)
 #else
 #define ANSWERED_REGION_COUNT HAS_ANSWERED
 #endif
@@ -96,6 +103,19 @@ active [3] proctype Relay() {
      }
   od
 }
+
+#ifdef REMOVED_REGION
+active proctype RemovedRegion() {
+  do
+  :: d_step { removal_topology < topology -> removal_topology = topology }
+  :: d_step {
+       rebooted && removal_topology > 0 && !removed_answered ->
+       removed_answered = true;
+       known_topology = (removal_topology > known_topology -> removal_topology : known_topology)
+     }
+  od
+}
+#endif
 
 active proctype Leader() {
   do

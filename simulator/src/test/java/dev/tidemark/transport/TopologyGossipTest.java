@@ -208,6 +208,20 @@ class TopologyGossipTest {
     }
 
     @Test
+    void keepsTheRankOfAnAbandonedRestoreThroughARestart() {
+        startNode("b", OLD_HOME, disk).observeCatalog(createCatalog(3, ORIGINAL_HISTORY, OLD_HOME));
+        startRestoredHome(NEW_HOME, true);
+        network.getProcess("c").kill();
+        network.getProcess("b").kill();
+        startNode("b", OLD_HOME, disk);
+        Membership nextHome = startNode("a", OLD_HOME, new SimulatedDisk());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(nextHome.getHighestResumeSeqNo()).isEqualTo(RESTORED_HISTORY.resumeSeqNo());
+        assertThat(nextHome.getSnapshot().history()).isEqualTo(ORIGINAL_HISTORY);
+    }
+
+    @Test
     void spreadsNoAbandonedRestoreFromAnEmptyNode() {
         assertThat(abandonRestore(OLD_HOME, NEW_HOME)).isEmpty();
     }
@@ -403,6 +417,64 @@ class TopologyGossipTest {
         simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(results).containsOnly(moved);
+    }
+
+    /** Region eu is removed before the move, and its relay b hears only of the removal. Node a then returns with a disk that lists eu. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pollsAnotherRegionThanOneThatHasHeardOfItsRemoval(boolean restartsRelay) {
+        NodeSpec currentRelay = createNodeSpec("c", "west", Role.RELAY);
+        Topology original = new Topology("east", List.of(OLD_LOG_NODE, RELAY, currentRelay));
+        Topology reduced = original.withNodes(List.of(OLD_LOG_NODE, currentRelay));
+        Topology moved = reduced.withLogMembership(new LogMembership(List.of("a"), null));
+        network.setPartition((from, to) -> !from.equals("a") && !to.equals("a"));
+        startRemovedRelay(original, reduced, false, restartsRelay);
+        List<Topology> results = startPolling(original);
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(results).isEmpty();
+
+        startNode("c", original, new SimulatedDisk()).observeCatalog(createCatalog(20, 1, moved));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(results).containsOnly(moved);
+    }
+
+    /** With {@code holdsWrites}, the topology without b may be that of an abandoned restore. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsThePollIfTheOnlyOtherRegionWasRemoved(boolean holdsWrites) {
+        startRemovedRelay(OLD_HOME, SINGLE_REGION, holdsWrites, true);
+        List<Topology> results = startPolling(OLD_HOME);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(results).containsOnly(holdsWrites ? OLD_HOME : SINGLE_REGION);
+    }
+
+    @Test
+    void forgetsARemovalOnceTheNodeIsAddedAgain() {
+        Membership membership = new Membership(OLD_HOME, "b");
+        membership.observeCatalog(createCatalog(10, 1, SINGLE_REGION));
+        membership.observeCatalog(createCatalog(9, 1, OLD_HOME));
+        assertThat(membership.findRemovalSnapshot()).isPresent();
+
+        membership.observeCatalog(createCatalog(11, 1, OLD_HOME));
+
+        assertThat(membership.findRemovalSnapshot()).isEmpty();
+    }
+
+    /** Starts b, which learns {@code reduced} from the gossip of node a. Node a then stops. */
+    private void startRemovedRelay(Topology original, Topology reduced, boolean holdsWrites, boolean restartsRelay) {
+        SimulatedDisk relayDisk = new SimulatedDisk();
+        startNode("b", original, relayDisk).observeCatalog(createCatalog(9, 1, original));
+        startNode("a", original, new SimulatedDisk())
+                .observeHomeCatalog(
+                        createCatalog(10, 1, reduced).withWriteHold(holdsWrites ? WriteHold.WITHOUT_BACKUP : null));
+        simulation.runFor(Duration.ofSeconds(5));
+        network.getProcess("a").kill();
+        if (restartsRelay) {
+            network.getProcess("b").kill();
+            startNode("b", original, relayDisk);
+        }
     }
 
     /** Returns the growing list of the results of a poll by node a, whose disk has {@code stored}. */

@@ -37,13 +37,13 @@ public final class RelayTopologyPoll {
 
     /**
      * Sends the outstanding requests. Returns the newest topology of this node's history, which may lack this node, once every other
-     * region has answered. After {@link #ALL_REGIONS_TIMEOUT}, one or two suffice. A disk that names no other region may be older than those of
+     * region of that topology has answered: a removed relay has missed the later changes. After {@link #ALL_REGIONS_TIMEOUT}, one or two suffice. A disk that names no other region may be older than those of
      * the configuration file, which must then all answer.
      */
     public Optional<Topology> pollTopology() {
         long nowNanos = context.loop().getNanoTime();
         startNanos = Objects.requireNonNullElse(startNanos, nowNanos);
-        Topology topology = context.getTopology();
+        Topology topology = findNewestSnapshot().topology();
         List<List<String>> knownSets = topology.listRegions().stream()
                 .filter(region -> !region.equals(context.node().region()))
                 .map(topology::listVotingRelays)
@@ -56,16 +56,17 @@ public final class RelayTopologyPoll {
                 || (nowNanos - startNanos >= ALL_REGIONS_TIMEOUT.toNanos()
                         && knownSets.stream().filter(this::hasQuorum).count() >= requiredRegionCount);
         votingSets.forEach(relays -> sendRequests(relays, votingSets));
-        if (!answered) {
-            return Optional.empty();
-        }
+        return answered ? Optional.of(topology) : Optional.empty();
+    }
+
+    private Snapshot findNewestSnapshot() {
         Snapshot own = context.membership().getSnapshot();
-        return Optional.of(responsesByRelay.values().stream()
-                .flatMap(response -> Stream.ofNullable(response.snapshot()))
+        return responsesByRelay.values().stream()
+                .flatMap(response -> Stream.concat(
+                        Stream.ofNullable(response.snapshot()), Stream.ofNullable(response.removalSnapshot())))
                 .filter(other -> other.seqNo() > own.seqNo() && !own.conflictsWith(other))
                 .max(Comparator.comparingLong(Snapshot::seqNo))
-                .orElse(own)
-                .topology());
+                .orElse(own);
     }
 
     /** An empty relay may have stored a later topology than the one that a second relay reports. */

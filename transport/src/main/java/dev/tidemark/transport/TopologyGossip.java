@@ -43,13 +43,17 @@ public final class TopologyGossip {
         }
     }
 
-    /** {@code snapshot} is present if it has a later position or a later restore than the requester's. */
+    /**
+     * @param snapshot present if it has a later position or a later restore than the requester's
+     * @param removalSnapshot {@link Membership#findRemovalSnapshot}, which only a {@link RelayTopologyPoll} uses
+     */
     record TopologyResponse(
             long knownSeqNo,
             @Nullable Snapshot snapshot,
             int featureVersion,
             long resumeSeqNo,
-            long highestResumeSeqNo) {}
+            long highestResumeSeqNo,
+            @Nullable Snapshot removalSnapshot) {}
 
     /** {@code forwarded} is set if {@code snapshot} is not the sender's own. */
     record TopologyUpdate(Snapshot snapshot, boolean forwarded) implements Message {}
@@ -59,6 +63,7 @@ public final class TopologyGossip {
     private final StateFile<Snapshot> file;
     private final RequiredVersionStore versionStore;
     private final KnownRegionStore regionStore;
+    private final ObservationStore observationStore;
     private final Set<String> reachedPeers = ConcurrentHashMap.newKeySet();
     private Snapshot storedSnapshot;
     private int peerIndex;
@@ -68,6 +73,7 @@ public final class TopologyGossip {
         membership = context.membership();
         versionStore = new RequiredVersionStore(disk, membership.getVersions());
         regionStore = new KnownRegionStore(disk, membership);
+        observationStore = new ObservationStore(disk, membership);
         file = createFile(disk);
         storedSnapshot = membership.getSnapshot();
         membership.setStoredSeqNo(storedSnapshot.seqNo());
@@ -90,6 +96,7 @@ public final class TopologyGossip {
         }
         new KnownRegionStore(disk, membership).loadRegions(stored.map(Snapshot::topology));
         stored.ifPresent(membership::loadSnapshot);
+        new ObservationStore(disk, membership).loadObservations();
         findForbiddenChange(configuredTopology.getNode(node), membership.getTopology())
                 .ifPresent(problem -> {
                     throw new IllegalArgumentException(problem);
@@ -122,7 +129,8 @@ public final class TopologyGossip {
                     isAhead(own, request.knownSeqNo(), request.resumeSeqNo()) ? own : null,
                     BUILD_NUMBER,
                     own.history().resumeSeqNo(),
-                    context.membership().getHighestResumeSeqNo()));
+                    context.membership().getHighestResumeSeqNo(),
+                    context.membership().findRemovalSnapshot().orElse(null)));
         });
         context.endpoint()
                 .onMessage(
@@ -147,6 +155,7 @@ public final class TopologyGossip {
     private void runRound() {
         versionStore.storeVersion();
         storeSnapshot();
+        observationStore.storeObservations();
         if (context.node().hasRole(Role.LOG)) {
             regionStore.storeRegions();
         }

@@ -62,6 +62,9 @@ public final class Membership {
     /** That of the local log role's last catalog. */
     private Snapshot homeSnapshot;
 
+    /** See {@link #findRemovalSnapshot}. */
+    private Snapshot removalSnapshot;
+
     private volatile long storedSeqNo;
     private volatile long resumeSeqNo = Long.MAX_VALUE;
     private boolean hasHomeCatalog;
@@ -98,6 +101,7 @@ public final class Membership {
         topology = configuredTopology;
         latestRestoreSnapshot = snapshot;
         homeSnapshot = snapshot;
+        removalSnapshot = snapshot;
     }
 
     public Topology getTopology() {
@@ -135,6 +139,25 @@ public final class Membership {
 
     public Snapshot getSnapshot() {
         return snapshot;
+    }
+
+    /** Returns the newest snapshot that continues {@link #getSnapshot} and lacks this node. */
+    public synchronized Optional<Snapshot> findRemovalSnapshot() {
+        return Optional.of(removalSnapshot).filter(this::continuesSnapshot);
+    }
+
+    /** Takes {@code observed} if it is a newer {@link #findRemovalSnapshot}. One with a write hold may be of a restore that is later abandoned. */
+    public synchronized void recordRemoval(Snapshot observed) {
+        if (!acceptable.test(observed.topology())
+                && !observed.holdsWrites()
+                && continuesSnapshot(observed)
+                && observed.seqNo() > findRemovalSnapshot().orElse(snapshot).seqNo()) {
+            removalSnapshot = observed;
+        }
+    }
+
+    private boolean continuesSnapshot(Snapshot other) {
+        return other.seqNo() > snapshot.seqNo() && !snapshot.conflictsWith(other) && !snapshot.replacesHistoryOf(other);
     }
 
     /** Returns the position of the snapshot that this node would have after a power loss. */
@@ -217,6 +240,7 @@ public final class Membership {
         versions.raiseRequiredVersion(catalog.clusterVersion());
         Snapshot observed = createSnapshot(catalog);
         recordRestore(observed);
+        recordRemoval(observed);
         if (observed.seqNo() > observedSeqNo || snapshot.conflictsWith(observed)) {
             observedSeqNo = observed.seqNo();
             catalogListener.accept(catalog);
@@ -249,6 +273,7 @@ public final class Membership {
 
     private void acceptSnapshot(Snapshot offered, boolean isTentative) {
         recordRestore(offered);
+        recordRemoval(offered);
         if (awaitsLeaderAfterRestore || snapshot.replacesHistoryOf(offered) || !acceptable.test(offered.topology())) {
             return;
         }
