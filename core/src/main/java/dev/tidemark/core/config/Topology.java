@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  *     abandons what a node has stored.
  * @param removedNodes the names that have left the cluster since cluster version 0.5, and whose certificates no longer give access. One
  *     is also a member if a restore has undone its removal; it then counts as down.
+ * @param admissionSeqNos by member, the catalog that has last given it access, from cluster version 0.5 on. The seeded members have no entry.
  */
 public record Topology(
         String homeRegion,
@@ -28,7 +29,8 @@ public record Topology(
         Map<String, VotingSet> votingSets,
         LogMembership logMembership,
         List<String> lostNodes,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> removedNodes) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> removedNodes,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> admissionSeqNos) {
     public static final int VOTING_RELAY_COUNT = 3;
     public static final int MIN_LOG_NODE_COUNT = 3;
 
@@ -37,6 +39,7 @@ public record Topology(
         logMembership = Objects.requireNonNullElse(logMembership, LogMembership.DEFAULT);
         lostNodes = Objects.requireNonNullElse(lostNodes, List.of());
         removedNodes = Objects.requireNonNullElse(removedNodes, List.of());
+        admissionSeqNos = Objects.requireNonNullElse(admissionSeqNos, Map.of());
     }
 
     /** Creates a topology from which no node has been removed. */
@@ -47,7 +50,7 @@ public record Topology(
             Map<String, VotingSet> votingSets,
             LogMembership logMembership,
             List<String> lostNodes) {
-        this(homeRegion, nodes, nodeStates, votingSets, logMembership, lostNodes, List.of());
+        this(homeRegion, nodes, nodeStates, votingSets, logMembership, lostNodes, List.of(), Map.of());
     }
 
     /** Creates the topology of a new cluster. */
@@ -56,15 +59,18 @@ public record Topology(
     }
 
     public Topology withHomeRegion(String region) {
-        return new Topology(region, nodes, nodeStates, votingSets, logMembership, lostNodes, removedNodes);
+        return new Topology(
+                region, nodes, nodeStates, votingSets, logMembership, lostNodes, removedNodes, admissionSeqNos);
     }
 
     public Topology withNodes(List<NodeSpec> newNodes) {
-        return new Topology(homeRegion, newNodes, nodeStates, votingSets, logMembership, lostNodes, removedNodes);
+        return new Topology(
+                homeRegion, newNodes, nodeStates, votingSets, logMembership, lostNodes, removedNodes, admissionSeqNos);
     }
 
     public Topology withNodeStates(Map<String, NodeState> states) {
-        return new Topology(homeRegion, nodes, states, votingSets, logMembership, lostNodes, removedNodes);
+        return new Topology(
+                homeRegion, nodes, states, votingSets, logMembership, lostNodes, removedNodes, admissionSeqNos);
     }
 
     public Topology withNodeState(String node, NodeState state) {
@@ -75,7 +81,8 @@ public record Topology(
     }
 
     public Topology withVotingSets(Map<String, VotingSet> sets) {
-        return new Topology(homeRegion, nodes, nodeStates, sets, logMembership, lostNodes, removedNodes);
+        return new Topology(
+                homeRegion, nodes, nodeStates, sets, logMembership, lostNodes, removedNodes, admissionSeqNos);
     }
 
     public Topology withVotingSet(String region, VotingSet votingSet) {
@@ -85,15 +92,18 @@ public record Topology(
     }
 
     public Topology withLogMembership(LogMembership membership) {
-        return new Topology(homeRegion, nodes, nodeStates, votingSets, membership, lostNodes, removedNodes);
+        return new Topology(
+                homeRegion, nodes, nodeStates, votingSets, membership, lostNodes, removedNodes, admissionSeqNos);
     }
 
     public Topology withLostNodes(List<String> names) {
-        return new Topology(homeRegion, nodes, nodeStates, votingSets, logMembership, names, removedNodes);
+        return new Topology(
+                homeRegion, nodes, nodeStates, votingSets, logMembership, names, removedNodes, admissionSeqNos);
     }
 
     public Topology withRemovedNodes(List<String> names) {
-        return new Topology(homeRegion, nodes, nodeStates, votingSets, logMembership, lostNodes, names);
+        return new Topology(
+                homeRegion, nodes, nodeStates, votingSets, logMembership, lostNodes, names, admissionSeqNos);
     }
 
     public Topology addRemovedNodes(List<String> names) {
@@ -105,6 +115,18 @@ public record Topology(
     public Topology grantAccess(List<String> names) {
         return withRemovedNodes(
                 removedNodes.stream().filter(name -> !names.contains(name)).toList());
+    }
+
+    /** Returns this topology in which the catalog at {@code seqNo} has admitted the members {@code names}. */
+    public Topology recordAdmissions(List<String> names, long seqNo) {
+        Map<String, Long> seqNos = new TreeMap<>(admissionSeqNos);
+        names.forEach(name -> seqNos.put(name, seqNo));
+        return new Topology(homeRegion, nodes, nodeStates, votingSets, logMembership, lostNodes, removedNodes, seqNos);
+    }
+
+    /** Returns the entry of {@code node} in {@link #admissionSeqNos}, or 0. */
+    public long getAdmissionSeqNo(String node) {
+        return admissionSeqNos.getOrDefault(node, 0L);
     }
 
     public boolean isRemoved(String node) {
@@ -230,7 +252,8 @@ public record Topology(
                         votingSets,
                         logMembership.removeSpareNodes(other.listLogNodes()::contains),
                         lostNodes,
-                        removedNodes)
+                        removedNodes,
+                        admissionSeqNos)
                 .grantAccess(other.listLogNodes());
     }
 

@@ -82,6 +82,9 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, RestoredTopolo
     private AppliedState advanceState(AppliedState saved, Topology topology, long epochId) {
         long seqNo = saved.seqNo() + (followsClock() ? 2 : History.SKIPPED_SEQ_NO_COUNT);
         History history = saved.catalog().extendHistory(epochId, saved.seqNo() + 1, EpochCause.RESTORE);
+        List<String> admittedNames = saved.catalog().topology().removedNodes().stream()
+                .filter(name -> !topology.isRemoved(name))
+                .toList();
         Catalog catalog = saved.catalog()
                 .withSeqNo(seqNo)
                 .withWriteHold(holdsWrites ? WriteHold.createForBackup(saved.catalog(), saved.seqNo()) : null)
@@ -89,7 +92,7 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, RestoredTopolo
                         followsClock() && !saved.catalog().supports(ClusterVersion.V0_4)
                                 ? history.appendEpoch(epochId, seqNo)
                                 : history)
-                .withTopology(topology);
+                .withTopology(topology.recordAdmissions(admittedNames, seqNo));
         if (nodes instanceof RestoredTopology.Configured) {
             catalog = new CatalogEditor(catalog, seqNo, config.settings().get(HomeSettings.REPLICAS_BY_REGION))
                     .replaceGenerations(0);

@@ -154,7 +154,7 @@ public final class CatalogRecovery {
      */
     public Catalog repeatRevocations(Catalog merged, List<String> workingLogNodes) {
         // A member that was removed before the backup is one that an operator has chosen.
-        return new RevocationMerge(editor, survivor.topology().removedNodes())
+        return new RevocationMerge(editor, survivor.topology().removedNodes(), survivor.seqNo())
                 .revokeNodes(merged, name -> !base.topology().isRemoved(name), workingLogNodes);
     }
 

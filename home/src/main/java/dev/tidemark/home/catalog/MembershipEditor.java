@@ -82,9 +82,15 @@ public final class MembershipEditor {
         Map<String, VotingSet> votingSets = new TreeMap<>(topology.votingSets());
         newRegions.forEach(region -> votingSets.put(
                 region, VotingSet.createInitial(editor.seqNo(), extended.listNodes(region, Role.RELAY))));
+        List<String> addedNames = addedNodes.stream().map(NodeSpec::name).toList();
+        List<String> admittedNames = addedNames.stream()
+                .filter(name -> topology.isRemoved(name)
+                        || (topology.findNode(name).isEmpty() && catalog.supports(ClusterVersion.V0_5)))
+                .toList();
         Topology next = topology.withNodes(nodeList)
                 .withVotingSets(votingSets)
-                .grantAccess(addedNodes.stream().map(NodeSpec::name).toList());
+                .grantAccess(addedNames)
+                .recordAdmissions(admittedNames, editor.seqNo());
         if (topology.losesRegionToleranceIn(next)) {
             for (String node : next.listLogNodes()) {
                 if (topology.findNode(node).isEmpty()) {
@@ -313,6 +319,8 @@ public final class MembershipEditor {
     private Topology removeNodes(Predicate<NodeSpec> removed, Map<String, VotingSet> votingSets) {
         Map<String, NodeState> states = new TreeMap<>(topology.nodeStates());
         states.keySet().removeIf(node -> removed.test(topology.getNode(node)));
+        Map<String, Long> admissionSeqNos = new TreeMap<>(topology.admissionSeqNos());
+        admissionSeqNos.keySet().removeIf(node -> removed.test(topology.getNode(node)));
         // Release 0.4.0 would drop the names from a topology that it stores or forwards.
         Stream<String> removedNames = catalog.supports(ClusterVersion.V0_5)
                 ? topology.nodes().stream().filter(removed).map(NodeSpec::name)
@@ -326,7 +334,8 @@ public final class MembershipEditor {
                         topology.lostNodes().stream()
                                 .filter(node -> !removed.test(topology.getNode(node)))
                                 .toList(),
-                        topology.removedNodes())
+                        topology.removedNodes(),
+                        admissionSeqNos)
                 .addRemovedNodes(removedNames.toList());
     }
 

@@ -11,39 +11,41 @@ import java.util.function.Predicate;
  * Adds the revocations of a lost history to the catalog that {@code editor} proposes next.
  *
  * @param removedNodes the names that the lost history has revoked
+ * @param lostSeqNo a position through which the source of {@code removedNodes} has that history
  */
-public record RevocationMerge(CatalogEditor editor, List<String> removedNodes) {
-    /** Returns {@code next} with each name revoked that is no member of it. */
-    public Catalog revokeNonMembers(Catalog next) {
-        return revokeNodes(next, _ -> false, List.of());
-    }
-
+public record RevocationMerge(CatalogEditor editor, List<String> removedNodes, long lostSeqNo) {
     /**
-     * As {@link #revokeNonMembers}, and also revokes the members that match {@code memberFilter}, unless home may need them.
+     * Returns {@code next} with each name revoked that is no member of it, and each member that matches {@code memberFilter}, unless home
+     * has added it again or may need it.
      *
-     * @param workingLogNodes a majority of the Raft group that is active now, or none if that is unknown
+     * @param workingLogNodes a majority of the Raft group that is active now, or none to revoke no log node
      */
     public Catalog revokeNodes(Catalog next, Predicate<String> memberFilter, List<String> workingLogNodes) {
         Topology topology = next.topology();
         Topology merged = topology.addRemovedNodes(removedNodes.stream()
                 .filter(name -> topology.findNode(name)
-                        .map(node -> memberFilter.test(name) && canRevokeMember(node, workingLogNodes))
+                        .map(node ->
+                                memberFilter.test(name) && !isAddedAgain(name) && !mayNeedMember(node, workingLogNodes))
                         .orElse(true))
                 .toList());
         return merged.equals(topology) ? next : next.withSeqNo(editor.seqNo()).withTopology(merged);
     }
 
-    /**
-     * The restore may run on any of its log nodes, and a region needs two of its voting relays. A member that home still has after its write
-     * hold is one that an operator has chosen.
-     */
-    private boolean canRevokeMember(NodeSpec node, List<String> workingLogNodes) {
+    /** The lost history has revoked only an admission that it contains. With a late clock, only the restore's epoch shows that. */
+    private boolean isAddedAgain(String name) {
+        long admissionSeqNo = editor.catalog().topology().getAdmissionSeqNo(name);
+        long restoreSeqNo = editor.catalog().history().findPossibleRestoreSeqNo(editor.seqNo());
+        return admissionSeqNo > lostSeqNo || (restoreSeqNo > 0 && admissionSeqNo >= restoreSeqNo);
+    }
+
+    /** The restore may run on any of its log nodes, and a region needs any two of its voting relays. */
+    private boolean mayNeedMember(NodeSpec node, List<String> workingLogNodes) {
         Topology topology = editor.catalog().topology();
-        long removedVoterCount = topology.listVotingRelays(node.region()).stream()
-                .filter(removedNodes::contains)
-                .count();
+        List<String> removedVoters = topology.listVotingRelays(node.region()).stream()
+                .filter(name -> topology.isRemoved(name) || (removedNodes.contains(name) && !isAddedAgain(name)))
+                .toList();
         boolean mayServeLog = topology.servesAs(node, Role.LOG)
                 && (workingLogNodes.isEmpty() || workingLogNodes.contains(node.name()));
-        return editor.catalog().writeHold() != null && !mayServeLog && removedVoterCount <= 1;
+        return mayServeLog || (removedVoters.size() > 1 && removedVoters.contains(node.name()));
     }
 }

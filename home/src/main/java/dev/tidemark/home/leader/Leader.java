@@ -65,6 +65,7 @@ import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -239,9 +240,8 @@ final class Leader {
                     return recovery.repeatRevocations(recovery.mergeCatalogs(), membership.listWorkingLogNodes());
                 });
             case ReleaseWriteHoldRequest _ ->
-                changeWriteHold(editor -> createReseedPlanner()
-                        .createRevocationMerge(editor.editor())
-                        .revokeNodes(editor.releaseHold(), _ -> true, membership.listWorkingLogNodes()));
+                changeWriteHold(
+                        editor -> createReseedPlanner().repeatRevocations(editor.editor(), editor.releaseHold()));
             case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
             case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
             case RevokeNodeRequest(String node) ->
@@ -265,9 +265,13 @@ final class Leader {
     }
 
     private ReseedPlanner createReseedPlanner() {
+        return createReseedPlanner(membership.listWorkingLogNodes());
+    }
+
+    private ReseedPlanner createReseedPlanner(List<String> workingLogNodes) {
         // No status has the positions that only a gateway or an index node has served.
         long unusedSeqNo = History.computeUnusedSeqNo(lostHistoryGuard.getHighestLostSeqNo(), clockSeqNo.getAsLong());
-        return new ReseedPlanner(regions.listRecentStatuses(), epochId, unusedSeqNo);
+        return new ReseedPlanner(regions.listRecentStatuses(), epochId, unusedSeqNo, workingLogNodes);
     }
 
     private CompletableFuture<Function<CatalogEditor, Catalog>> changeWriteHold(
@@ -305,8 +309,15 @@ final class Leader {
             regions.recordPoint(status);
         }
         lostWriteDetector.maybeBeginHold();
+        if (status.link().needsReseed()) {
+            CatalogEditor editor = catalogService.createEditor();
+            // A restored log node may still be starting, so only an operator's command revokes one.
+            planChange(region, () -> createReseedPlanner(List.of()).repeatRevocations(editor, editor.catalog()))
+                    .ifPresent(next -> catalogService.changeCatalog(_ -> next));
+            return;
+        }
         // The positions of another history say nothing about this one.
-        if (status.link().needsReseed() || status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {
+        if (status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {
             return;
         }
         CatalogEditor editor = catalogService.createEditor();

@@ -23,8 +23,9 @@ import java.util.stream.Stream;
  * one as in a cutover (I8), and no replica applies records of both histories.
  *
  * @param statuses the recent reports of the relays
+ * @param workingLogNodes see {@link RevocationMerge#revokeNodes}
  */
-record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo) {
+record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo, List<String> workingLogNodes) {
     Catalog planCatalog(CatalogEditor editor) {
         checkMismatch(editor);
         return createReseededCatalog(editor, new WriteHoldEditor(editor).setReseedDeferred(false));
@@ -36,7 +37,7 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
             return planCatalog(editor);
         }
         checkMismatch(editor);
-        return createRevocationMerge(editor).revokeNonMembers(new WriteHoldEditor(editor).setReseedDeferred(true));
+        return repeatRevocations(editor, new WriteHoldEditor(editor).setReseedDeferred(true));
     }
 
     /** Adds a deferred re-seed to {@code next} if that ends the write hold. It needs no report, which a new leader may lack. */
@@ -48,13 +49,17 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
     }
 
     /** A re-seed replaces the regions' catalogs, which may be the only record of a revocation. */
-    RevocationMerge createRevocationMerge(CatalogEditor editor) {
-        return new RevocationMerge(
-                editor,
-                streamMismatchedLinks(editor)
-                        .flatMap(link -> link.removedNodes().stream())
-                        .distinct()
-                        .toList());
+    Catalog repeatRevocations(CatalogEditor editor, Catalog next) {
+        List<LinkStatus> links = streamMismatchedLinks(editor)
+                .filter(link -> !link.removedNodes().isEmpty())
+                .toList();
+        List<String> removedNodes = links.stream()
+                .flatMap(link -> link.removedNodes().stream())
+                .distinct()
+                .toList();
+        long lostSeqNo =
+                links.stream().mapToLong(LinkStatus::receivedSeqNo).min().orElse(0);
+        return new RevocationMerge(editor, removedNodes, lostSeqNo).revokeNodes(next, _ -> true, workingLogNodes);
     }
 
     private Stream<LinkStatus> streamMismatchedLinks(CatalogEditor editor) {
@@ -73,7 +78,7 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo)
     }
 
     private Catalog createReseededCatalog(CatalogEditor editor, Catalog next) {
-        Catalog current = createRevocationMerge(editor).revokeNonMembers(next);
+        Catalog current = repeatRevocations(editor, next);
         long knownSeqNo = statuses.stream()
                 .mapToLong(status ->
                         Math.max(status.link().receivedSeqNo(), status.point().seqNo()))

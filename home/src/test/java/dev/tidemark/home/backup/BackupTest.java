@@ -193,6 +193,18 @@ class BackupTest {
     }
 
     @Test
+    void recordsTheAdmissionOfARevokedNameThatTheNewTopologyHas() throws IOException {
+        savedTopology = TestTopology.TOPOLOGY.withRemovedNodes(List.of("eu-3", "eu-9"));
+        writeCheckpoint(10);
+        Backup backup = Backup.createBackup(new DirectoryReader(), target);
+
+        Catalog catalog = readCatalog(restoreNode(backup, TestTopology.TOPOLOGY, true));
+
+        assertThat(catalog.topology().removedNodes()).containsExactly("eu-9");
+        assertThat(catalog.topology().admissionSeqNos()).isEqualTo(Map.of("eu-3", catalog.seqNo()));
+    }
+
+    @Test
     void keepsTheVotingSetOfARegionWhoseRelaysTheNewTopologyHas() throws IOException {
         List<NodeSpec> nodes = new ArrayList<>(TestTopology.TOPOLOGY.nodes());
         nodes.add(new NodeSpec("eu-4", "eu", List.of(Role.RELAY), "127.0.0.1", 0, 0, 0, Map.of()));

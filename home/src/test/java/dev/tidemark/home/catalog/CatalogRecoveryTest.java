@@ -323,6 +323,21 @@ class CatalogRecoveryTest {
         assertThatThrownBy(() -> assertThat(removedNodes).isNotEmpty()).isInstanceOf(AssertionError.class);
     }
 
+    @Test
+    void revokesTheOtherNodesOfARegionWithTwoRemovedVotingRelays() {
+        List<NodeSpec> gateways = List.of(PlacementFixture.createNode("eu-4", "eu", Role.GATEWAY));
+        backUpCatalog(new MembershipEditor(createEditor(base)).addNodes(gateways));
+
+        assertThat(mergeRemovals("eu-1", "eu-2", "eu-4")).containsExactly("eu-4");
+    }
+
+    @Test
+    void revokesNoSecondVotingRelayOfARegion() {
+        home = home.withTopology(home.topology().withRemovedNodes(List.of("eu-1")));
+
+        assertThat(mergeRemovals("eu-2")).containsExactly("eu-1");
+    }
+
     /** An expected failure: the restored group works on us-1, which so regains access. Once it passes, keep only the inner assertion. */
     @Test
     void repeatsTheRemovalOfAWorkingLogNode() {

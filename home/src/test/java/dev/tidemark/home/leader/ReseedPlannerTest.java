@@ -32,8 +32,8 @@ class ReseedPlannerTest {
     private final RegionStatus status =
             new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
 
-    private final ReseedPlanner planner = new ReseedPlanner(List.of(status), 1, 5000);
-    private final ReseedPlanner plannerWithoutReports = new ReseedPlanner(List.of(), 2, 6000);
+    private final ReseedPlanner planner = new ReseedPlanner(List.of(status), 1, 5000, List.of());
+    private final ReseedPlanner plannerWithoutReports = new ReseedPlanner(List.of(), 2, 6000, List.of());
     private final Catalog held =
             Catalog.createEmpty(topology).withWriteHold(new WriteHold(5, List.of(), List.of(), false, 0));
 
@@ -79,7 +79,7 @@ class ReseedPlannerTest {
     @ParameterizedTest
     @CsvSource({"5000, 5000", "900, 1000000000900"})
     void renewsEachVotingSetAboveAnyThatARegionHasSeen(long clockSeqNo, long expectedSeqNo) {
-        Catalog reseeded = new ReseedPlanner(List.of(status), 1, clockSeqNo)
+        Catalog reseeded = new ReseedPlanner(List.of(status), 1, clockSeqNo, List.of())
                 .planCatalog(new CatalogEditor(Catalog.createEmpty(topology), 10, Map.of()));
 
         assertThat(reseeded.seqNo()).isEqualTo(expectedSeqNo);

@@ -1,16 +1,20 @@
 package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.protocol.history.CatalogTransition;
+import dev.tidemark.protocol.home.AddNodesRequest;
 import dev.tidemark.protocol.home.DeferReseedRequest;
 import dev.tidemark.protocol.home.RecoverCatalogRequest;
 import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
@@ -20,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lost history has revoked eu-3, which is a member in the backup, and eu-9, which is not. */
 class RestoredRevocationTest {
@@ -59,11 +65,11 @@ class RestoredRevocationTest {
 
     /** The leader that ends the hold may lack the reports. */
     @Test
-    void revokesNonMembersWhenAReseedIsDeferred() {
+    void repeatsTheReportedRevocationsWhenAReseedIsDeferred() {
         reportMismatch();
 
         assertThat(home.call(new DeferReseedRequest()).catalog().topology().removedNodes())
-                .containsExactly("eu-9");
+                .isEqualTo(REMOVED_NODES);
     }
 
     @Test
@@ -71,12 +77,58 @@ class RestoredRevocationTest {
         assertThat(reseedAfterHold()).contains("eu-9");
     }
 
-    /** An expected failure: home cannot tell eu-3 from a member that was added again. Once it passes, keep only the inner assertion. */
     @Test
     void revokesMembersInAReseedAfterTheHold() {
-        List<String> removedNodes = reseedAfterHold();
+        assertThat(reseedAfterHold()).contains("eu-3");
+    }
 
-        assertThatThrownBy(() -> assertThat(removedNodes).contains("eu-3")).isInstanceOf(AssertionError.class);
+    @Test
+    void repeatsTheRevocationsAtTheFirstReportExceptThoseOfLogNodes() {
+        reportMismatch(List.of("eu-3", "us-3", "eu-9"), 500);
+
+        assertThat(getTopology().removedNodes()).isEqualTo(REMOVED_NODES);
+    }
+
+    /** The lost history ends after the admission if the clock of the restored home is late. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheAccessOfAMemberThatWasAddedAgain(boolean hasLateClock) {
+        long lostSeqNo = home.getApplied().seqNo() + (hasLateClock ? 1_000_000 : 0);
+        if (hasLateClock) {
+            appendRestoreEpoch();
+        }
+        reportMismatch(REMOVED_NODES, lostSeqNo);
+        home.call(new AddNodesRequest(List.of(getTopology().getNode("eu-3"))));
+        reportMismatch(REMOVED_NODES, lostSeqNo);
+        home.call(new ReleaseWriteHoldRequest());
+
+        assertThat(home.call(new ReseedRequest()).catalog().topology().removedNodes())
+                .containsExactly("eu-9");
+    }
+
+    @Test
+    void revokesAMemberThatWasAddedBeforeTheRestore() {
+        NodeSpec gateway = new NodeSpec("eu-9", "eu", List.of(Role.GATEWAY), "eu-9", 1, 0, 2, Map.of());
+        home.call(new AddNodesRequest(List.of(gateway)));
+        appendRestoreEpoch();
+        reportMismatch(List.of("eu-9"), home.getApplied().seqNo());
+
+        assertThat(getTopology().removedNodes()).containsExactly("eu-9");
+    }
+
+    private void appendRestoreEpoch() {
+        home.simulation.runFor(Duration.ofSeconds(1));
+        AppliedState saved = home.getApplied();
+        Catalog catalog = saved.catalog();
+        long seqNo = saved.seqNo() + 1;
+        Catalog restored = catalog.withSeqNo(seqNo).withHistory(catalog.extendHistory(77, seqNo, EpochCause.RESTORE));
+        home.restoreState(new AppliedState(saved.position(), seqNo, saved.tick(), restored));
+        home.simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    private Topology getTopology() {
+        home.simulation.runFor(Duration.ofSeconds(1));
+        return home.getApplied().catalog().topology();
     }
 
     private List<String> reseedAfterHold() {
@@ -86,8 +138,12 @@ class RestoredRevocationTest {
     }
 
     private void reportMismatch() {
-        LinkStatus link =
-                new LinkStatus(null, "us", List.of(), 500, 0, 0, 0, true, false, 500, List.of(), REMOVED_NODES);
+        reportMismatch(REMOVED_NODES, 500);
+    }
+
+    private void reportMismatch(List<String> removedNodes, long lostSeqNo) {
+        LinkStatus link = new LinkStatus(
+                null, "us", List.of(), lostSeqNo, 0, 0, 0, true, false, lostSeqNo, List.of(), removedNodes);
         home.call(
                 new RegionReport(new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of())));
     }
