@@ -226,14 +226,49 @@ class TopologyGossipTest {
         assertThat(abandonRestore(OLD_HOME, NEW_HOME)).isEmpty();
     }
 
-    /** An expected failure: b takes the whole snapshot to learn its voting relays. Once it passes, keep only the inner assertion. */
     @Test
     void spreadsNoAbandonedRestoreFromANodeWithOtherVotingRelays() {
         Topology restored =
                 NEW_HOME.withNodes(List.of(OLD_LOG_NODE, createNodeSpec("d", "eu", Role.RELAY), RELAY, NEW_LOG_NODE));
-        Optional<Topology> replacingTopology = abandonRestore(OLD_HOME, restored);
 
-        assertThatThrownBy(() -> assertThat(replacingTopology).isEmpty()).isInstanceOf(AssertionError.class);
+        assertThat(abandonRestore(OLD_HOME, restored)).isEmpty();
+    }
+
+    /** Node b has missed the addition of relay d at seq_no 4, which with {@code reseedSeqNo} 4 was also a re-seed. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 4})
+    void usesTheTopologyOfAHeldRestoreUntilTheOldHomeOffersALaterOne(long reseedSeqNo) {
+        NodeSpec addedNode = createNodeSpec("d", "eu", reseedSeqNo == 0 ? Role.RELAY : Role.INDEX);
+        Topology saved = OLD_HOME.withNodes(List.of(OLD_LOG_NODE, RELAY, addedNode));
+        Membership membership = new Membership(OLD_HOME, "b");
+        membership.observeCatalog(createCatalog(3, ORIGINAL_HISTORY, OLD_HOME));
+        Topology restored = NEW_HOME.withNodes(List.of(OLD_LOG_NODE, RELAY, addedNode, NEW_LOG_NODE));
+
+        membership.offerSnapshot(new Membership.Snapshot(101, createHeldHistory(reseedSeqNo), restored, true));
+        assertThat(membership.getTopology().nodes()).isEqualTo(restored.nodes());
+        assertThat(membership.getTopology().listLogNodes()).containsExactly("a", "c");
+        assertThat(membership.getSnapshot().history()).isEqualTo(ORIGINAL_HISTORY);
+
+        membership.offerSnapshot(new Membership.Snapshot(4, ORIGINAL_HISTORY.withReseedSeqNo(reseedSeqNo), saved));
+        assertThat(membership.getTopology()).isEqualTo(saved);
+    }
+
+    @Test
+    void takesTheSnapshotOfAHeldRestoreThatHasReseededTheRegions() {
+        Membership membership = new Membership(OLD_HOME, "b");
+        membership.observeCatalog(createCatalog(3, ORIGINAL_HISTORY, OLD_HOME));
+        Membership.Snapshot reseeded = new Membership.Snapshot(101, createHeldHistory(101), NEW_HOME, true);
+
+        membership.offerSnapshot(reseeded);
+
+        assertThat(membership.getSnapshot()).isEqualTo(reseeded);
+    }
+
+    private static History createHeldHistory(long reseedSeqNo) {
+        History.Epoch restoreEpoch = new History.Epoch(2, 5, EpochCause.RESTORE);
+        return new History(List.of(ORIGINAL_HISTORY.epochs().getFirst(), restoreEpoch), reseedSeqNo)
+                .appendEpoch(3, 7)
+                .withResumeSeqNo(100);
     }
 
     /** Starts b with an empty disk and {@code configured}, and returns the topology that fences a after the abandonment of {@code restored}. */

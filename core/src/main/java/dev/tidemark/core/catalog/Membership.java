@@ -259,8 +259,8 @@ public final class Membership {
 
     /**
      * Takes a snapshot from another node, if it is a newer one of the same history. Of another history, and of a tentative restore, it
-     * takes only the log nodes, because a region must reach the leader of a restored home to report the mismatch. It takes nothing of
-     * a replaced history.
+     * takes only the log nodes, because a region must reach the leader of a restored home to report the mismatch. If it needs the whole
+     * topology of a tentative restore, it uses that without storing or spreading it. It takes nothing of a replaced history.
      */
     public synchronized void offerSnapshot(Snapshot offered) {
         acceptSnapshot(offered, isTentativeRestore(offered));
@@ -278,28 +278,36 @@ public final class Membership {
             return;
         }
         boolean isLater = offered.seqNo() > snapshot.seqNo();
-        if (isLater && !snapshot.conflictsWith(offered) && !isTentative) {
+        boolean continuesHistory = isLater && !snapshot.conflictsWith(offered);
+        if (continuesHistory && !isTentative) {
             replaceSnapshot(offered);
+        } else if (!hasHomeCatalog && continuesHistory && needsTopology(offered)) {
+            topology = offered.topology().addLogNodes(snapshot.topology());
         } else if (!hasHomeCatalog && (isLater || offered.replacesHistoryOf(snapshot))) {
             topology = topology.addLogNodes(offered.topology());
         }
     }
 
     /**
-     * Returns whether {@code offered} continues this node's history with a restore that an operator can still abandon. A node that took it
-     * would fence the old home at any later time. Only an empty log node of that restore, a node that precedes its last re-seed, and one that
-     * lacks the current voting relays need more of it than the log nodes.
+     * Returns whether {@code offered} continues this node's history with a restore that an operator can still abandon. A node that took the
+     * snapshot would fence the old home at any later time. That does not apply to a log node of the restore, which stops with it, or after a
+     * re-seed of the restored history.
      */
     private boolean isTentativeRestore(Snapshot offered) {
+        long restoreSeqNo = offered.history().findRestoreSeqNo(offered.seqNo() + 1);
+        boolean isEmpty = snapshot.seqNo() == 0;
+        boolean isRestoredLogNode = offered.topology().listLogNodes().stream().anyMatch(isLocalNode);
+        boolean needsSnapshot = (isRestoredLogNode && (isEmpty || needsTopology(offered)))
+                || (!isEmpty && offered.history().reseedSeqNo() >= restoreSeqNo);
+        return offered.holdsWrites() && snapshot.seqNo() < restoreSeqNo && !needsSnapshot;
+    }
+
+    /** Returns whether this node precedes the last re-seed of {@code offered} or lacks its voting relays, so that the log nodes do not suffice. */
+    private boolean needsTopology(Snapshot offered) {
         Topology own = snapshot.topology();
-        boolean needsSnapshot = snapshot.seqNo() == 0
-                ? offered.topology().listLogNodes().stream().anyMatch(isLocalNode)
-                : snapshot.seqNo() < offered.history().reseedSeqNo();
-        return offered.holdsWrites()
-                && !needsSnapshot
-                && snapshot.seqNo() < offered.history().findRestoreSeqNo(offered.seqNo() + 1)
-                && own.listRegions().stream()
-                        .allMatch(region -> own.listVotingRelays(region)
+        return (snapshot.seqNo() > 0 && snapshot.seqNo() < offered.history().reseedSeqNo())
+                || own.listRegions().stream()
+                        .anyMatch(region -> !own.listVotingRelays(region)
                                 .equals(offered.topology().listVotingRelays(region)));
     }
 
