@@ -12,5 +12,11 @@
 
 **Cost.** During the hold, an empty node keeps its configured topology until a neighbour or a catalog gives it another.
 
-**Still open.** A node still takes the whole snapshot if its voting relays, stored or configured, differ from the backup's, or if its snapshot precedes the backup's last re-seed. By reading, so does a node of 0.4.0, which ignores `holdsWrites`.
-`spreadsNoAbandonedRestoreFromANodeWithOtherVotingRelays` is the expected failure. Left to try: such a node uses the topology, but its gossip offers the previous snapshot until a local role has applied a catalog of the restored history. It must then also return to the old topology after an abandonment.
+**Second fix.** A node still took the whole snapshot if its voting relays differed from the backup's, or if it preceded the backup's last re-seed. It now uses that topology, together with its own log nodes, but keeps its snapshot, which is what it stores and gossips.
+Such a node is behind the backup, so after an abandonment the old home's snapshot is later, and replaces the topology. A log node of the restore still takes the snapshot, and so does any node once the restored home has re-seeded.
+Tests: `spreadsNoAbandonedRestoreFromANodeWithOtherVotingRelays`, `usesTheTopologyOfAHeldRestoreUntilTheOldHomeOffersALaterOne` and `takesTheSnapshotOfAHeldRestoreThatHasReseededTheRegions`.
+
+Its cost: after an abandoned `--replace-topology`, a node that was not behind keeps the restored topology, with the old log nodes, until its restart or the next catalog.
+
+**Still open.** By reading, a node of 0.4.0 ignores `holdsWrites`, and takes the whole snapshot. It then sends it without that flag, so the old home cannot tell it from a finished restore. `ADOPTS_HELD` in the model is the expected failure.
+Left to try: a restored node sends no held snapshot to a peer of 0.4.0. That peer would then not learn the restored log nodes, so its region could not report during the hold, which is worse.

@@ -6,13 +6,18 @@
 
 **Cause.** Only `recover` and `load` merged the revocations. The re-seed then replaced the regions' catalogs, which were the only record of the names.
 
-**Fix.** A relay's report of a mismatch carries the revoked names of its last catalog. `resume-writes --skip-exports` applies the rule of `recover` to them (`RevocationMerge`). Each re-seed revokes those that are not members. A deferred one does so at its request too, because the leader that ends the hold may lack the reports.
+**First fix.** A relay's report of a mismatch carries the revoked names of its last catalog. `resume-writes --skip-exports` applied the rule of `recover` to them (`RevocationMerge`), and each re-seed revoked those that were not members.
+Members of the backup still regained access after `restore --skip-exports`, because without a hold home could not tell them from names that the operator had added again.
 
-**Rejected.** Revoking members at a re-seed. A region may return weeks after the restore, when the operator has added such a name again and the cluster depends on it.
+**Second fix.** The topology records the position at which `cluster add` or `restore` has last given a member access (`admissionSeqNos`). Home revokes a reported member unless that position is after the reporter's log, or after the last restore.
+The second condition covers a late clock, and the first a reboot since the addition. The rule no longer needs a hold or a command, so the leader applies it at each report of a mismatch.
 
-**Tests.** `RestoredRevocationTest`; `security_skipped_exports_forget_revocations` on real processes.
+**Rejected.** Revoking a log node at a report. It may only be slow to start, and a group with a revoked member cannot recover from a reboot unattended. `recover`, `load`, `resume-writes` and `reseed` revoke one that is down.
 
-**Cost.** After `resume-writes --skip-exports`, as after `recover`, a member of the backup that was removed since counts as down until `cluster remove` or `cluster add`. Without an export, home cannot tell it from a revoked name that `--replace-topology` or a `cluster add` during the hold has admitted, so that one needs `cluster add` again.
+**Tests.** `RestoredRevocationTest`; `BackupTest.recordsTheAdmissionOfARevokedNameThatTheNewTopologyHas`; `security_skipped_exports_forget_revocations` on real processes.
+A variant of it with `restore --skip-exports` and two removed members showed a write, a read and a delete through one of them without the second fix, and none with it. The other kept its access after `cluster add`.
 
-**Still open.** A member of the backup regains access if home has no hold when the regions report, as after `restore --skip-exports`. `cluster nodes` lists it. `RestoredRevocationTest.revokesMembersInAReseedAfterTheHold` is the expected failure.
-Left to try: record the position at which each name was last added, and revoke a member that home has not added since the histories diverged. A region that is cut off during the re-seed reports nothing, so names that only it knows are forgotten.
+**Cost.** A member of the backup that was removed since counts as down from the first report, until `cluster remove` or `cluster add`. That includes a name which `--replace-topology` reuses. A `cluster add` before that report changes nothing, and must be repeated.
+
+**Still open.** A region that is cut off during the re-seed reports nothing, so names that only it knows are forgotten. `RestoredRevocationTest.repeatsTheRevocationsOfARegionThatMissedTheReseed` is the expected failure.
+Left to try: a relay keeps the revoked names of a superseded catalog on its disk, and reports them until home confirms them. The members that a restore may need are [923](923-removed-node-keeps-access.md).

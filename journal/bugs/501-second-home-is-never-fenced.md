@@ -39,7 +39,7 @@ Tests: `SINGLE_REGION` in the model; `TopologyGossipTest.pollsAConfiguredRegionT
 In the third case both groups send fences, so the order must be antisymmetric and must not change. Terms change; the first differing epoch does not (`LostHistories.isRollbackOf`). None of the three has run on real processes.
 The cost: a reboot with a lost region takes 5 s longer. A single region that has removed a region with log nodes under 0.4.0 waits at each reboot until that region is deleted from `cluster.yaml`.
 
-**Still open.** Nodes that reach nobody current: neither their disks nor their `cluster.yaml` name another region, or every region that answers was removed or rolled back too. That takes one such region in a cluster of up to three, and two in a larger one.
+**Still open.** Nodes that reach nobody current: neither their disks nor their `cluster.yaml` name another region, or every region that answers was rolled back too, or removed without hearing of it. That takes one such region in a cluster of up to three, and two in a larger one.
 
 In execution 1, a single region loses power and reboots. In execution 2 it grows, home moves, and the old machines boot from their snapshots of execution 1, which include `cluster.yaml`, while no other node reaches them. They have the same files and
 messages. Execution 1 must resume unattended, so execution 2 takes writes. For the second case, let both executions have a region R that is current in 1 and stale in 2, and another that is cut off: waiting for it lets one lost region stop writes.
@@ -53,6 +53,14 @@ It widens [948](948-reboot-during-cut-stops-writes.md): a home that reboots now 
 Requiring all but one would survive more stale regions, but in five regions two lost ones would then stop writes. Regions that only `cluster.yaml` names do not count towards the three, since one that has yet to start and one that is lost would stop writes.
 
 **A later reading** by an independent model. The argument holds for a single region and for a rolled-back one, but not for a removed region that is running and has heard of its removal. That region ignores the later topology, which lacks it, and answers the poll with its stale one.
-Left to try: a relay stores the newest snapshot of its history that lacks it, and answers a poll with that, or not at all. An ordinary reboot would pay nothing, because a current disk does not list that region.
+
+**That fix.** A node stores the newest snapshot of its history that lacks it (`node.observations`), and adds it to its answer. The poll counts only the voting relays of the newest topology in any answer, so it decides as a disk with that topology would.
+That covers replaced relays too. A current disk lists none of them, and pays nothing. A snapshot with a write hold is not stored, because its restore may be abandoned, and would then block the intact home's reboot.
+
+Two simpler designs fail. Answering with that snapshot does not suffice if the region was stopped before the move (`COUNTS_REMOVED` in the model). Not answering blocks a single region that loses power just after it has removed its only other one.
+Tests: `REMOVED_REGION` in the model; `TopologyGossipTest.pollsAnotherRegionThanOneThatHasHeardOfItsRemoval` and `endsThePollIfTheOnlyOtherRegionWasRemoved`.
+On real processes, the old home elected a leader without the fix, and none with it. In that run the removed region had later records than the old disks, so that leader began a write hold, and no write was lost.
+
+A region that has not heard of its removal, or runs 0.4.0, still counts. So does one that has heard only of a topology in which home was the single region.
 
 The threshold counts the regions of the old disk. So one stale region still suffices if the disks are from before the cluster grew to four regions. And `REQUIRED_REGION_COUNT=2` holds in the model by construction: the evidence for that fix is `pollsTwoOfThreeRegionsAfterTheTimeout`.

@@ -40,4 +40,5 @@ Instead, the gossip now carries the highest restore that any node has heard of, 
 
 **A later reading** by an independent model. The argument holds. So does the rejection of a group that yields during its hold, but only because the other group can end its own hold without the first one's region (`--allow-missing-writes`, `--skip-exports`).
 
-The fix of [1243](1243-abandoned-restore-fences-old-home.md) lost some protection: a region no longer stores a held restore, and `highestResumeSeqNo` is only in memory. A restart of the surviving nodes therefore forgets an abandoned restore. Left to try: store that number.
+The fix of [1243](1243-abandoned-restore-fences-old-home.md) lost some protection: a region no longer stores a held restore, and `highestResumeSeqNo` was only in memory. A restart of the surviving nodes therefore forgot an abandoned restore.
+Each node now stores that number in `node.observations`, within a second (`TopologyGossipTest.keepsTheRankOfAnAbandonedRestoreThroughARestart`). That has not run on real processes. Nothing is left to try for two restores without any contact.

@@ -28,16 +28,18 @@ A region that was removed before a backup and added again after it cannot report
 
 **Tests.** `MembershipTest.revokesANodeThatWasRemovedBeforeTheUpgrade`, `CatalogRecoveryTest.repeatsTheRemovalOfANode` and `revokesALogNodeOnlyIfAMajorityWorksWithoutIt`; `security_restore_returns_access_to_removed_node` on real processes.
 
-**Still open.** Two kinds of member regain access: the log nodes that work in the restored group, and the nodes of a region that has since lost two of its three voting relays, or was removed. The manual has the operator start such nodes under their old names,
+**Still open.** Two kinds of member regain access: the log nodes that work in the restored group, and the removed voting relays of a region that has since lost two of its three, or was removed. The manual has the operator start such nodes under their old names,
 and they then have the same certificate as the removed ones. Refusing them could leave home without a majority, and so without a way to undo the refusal. `recover` names them and exits with 1, and they have access until they are removed again.
-Home's log nodes also accept every such name between the restore and `recover`. `CatalogRecoveryTest.repeatsTheRemovalOfTwoVotingRelays` is the expected failure. Left to try: let `recover` repeat the replacements of voting relays and the removal of a region, so that the old names are not needed.
+Home's log nodes also accept every such name between the restore and a region's first report. `CatalogRecoveryTest.repeatsTheRemovalOfTwoVotingRelays` is the expected failure. Left to try: let `recover` repeat the replacements of voting relays and the removal of a region, so that the old names are not needed.
 
 `repeatsTheRemovalOfAWorkingLogNode` is the expected failure for the log nodes, and `RestoredRevocationTest.repeatsTheRevocationsOfARecoveredCatalog` tests the merge through the leader. A restore without its exports is [1591](1591-skipped-exports-forget-revocations.md).
 
-**Second reading** of the argument that no fix is possible, by an independent model. Refuted, except for a restore that reaches no survivor. Left to try:
+**Second reading** of the argument that no fix is possible, by an independent model. Refuted, except for a restore that reaches no survivor. It named three steps:
 
-- Narrow the exemption. It covers every node of a region with two removed voting relays, although the restore needs only two relays.
-- Let `restore` record the fingerprint of the certificate that the restored node uses, and accept only that one for a removed name. `init --renew` issues another, so the two need not have the same.
-- Shorten the time between the restore and `recover`, by applying a region's removed names at its first report of a mismatch.
+- Narrow the exemption, which covered every node of a region with two removed voting relays. It now covers only those relays (`CatalogRecoveryTest.revokesTheOtherNodesOfARegionWithTwoRemovedVotingRelays`). All of them stay exempt, because the operator may start any two.
+  A relay that is already revoked counts towards the two, so reports with different names cannot take a region's quorum (`revokesNoSecondVotingRelayOfARegion`).
+- Apply a region's removed names at its first report of a mismatch. The leader now does, as [1591](1591-skipped-exports-forget-revocations.md) describes (`RestoredRevocationTest.repeatsTheRevocationsAtTheFirstReportExceptThoseOfLogNodes`).
+- Accept only the certificate that the restored node uses for a removed name; `init --renew` issues another. This was not built, and is left to try. `restore` cannot record the fingerprints: it runs on each log node alone, must write the same state on all, and never
+  runs on a relay. Each node would have to announce its own to the leader, which cannot tell it from the removed node's announcement, so the operator must supply them. The transport and Raft would have to check them, and a renewal to replace them.
 
 The reader also found that `recover` prints one list for revoked and unrevoked members, and omits a node that was drained in the backup. The manual no longer says that it names those with access.

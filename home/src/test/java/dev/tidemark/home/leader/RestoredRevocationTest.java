@@ -1,6 +1,7 @@
 package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
@@ -116,6 +117,18 @@ class RestoredRevocationTest {
         assertThat(getTopology().removedNodes()).containsExactly("eu-9");
     }
 
+    /** An expected failure: a relay whose history a re-seed has superseded reports no names. Once it passes, keep only the inner assertion. */
+    @Test
+    void repeatsTheRevocationsOfARegionThatMissedTheReseed() {
+        reportMismatch(List.of(), 500);
+        home.call(new ReseedRequest());
+        sendReport(createLink(REMOVED_NODES, 600).withHistoryMismatch(false, true));
+        List<String> removedNodes = getTopology().removedNodes();
+
+        assertThatThrownBy(() -> assertThat(removedNodes).isEqualTo(REMOVED_NODES))
+                .isInstanceOf(AssertionError.class);
+    }
+
     private void appendRestoreEpoch() {
         home.simulation.runFor(Duration.ofSeconds(1));
         AppliedState saved = home.getApplied();
@@ -142,8 +155,14 @@ class RestoredRevocationTest {
     }
 
     private void reportMismatch(List<String> removedNodes, long lostSeqNo) {
-        LinkStatus link = new LinkStatus(
-                null, "us", List.of(), lostSeqNo, 0, 0, 0, true, false, lostSeqNo, List.of(), removedNodes);
+        sendReport(createLink(removedNodes, lostSeqNo));
+    }
+
+    private static LinkStatus createLink(List<String> removedNodes, long lostSeqNo) {
+        return new LinkStatus(null, "us", List.of(), lostSeqNo, 0, 0, 0, true, false, lostSeqNo, List.of(), removedNodes);
+    }
+
+    private void sendReport(LinkStatus link) {
         home.call(
                 new RegionReport(new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of())));
     }
