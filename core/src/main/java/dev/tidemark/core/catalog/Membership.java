@@ -148,9 +148,9 @@ public final class Membership {
 
     /** Takes {@code observed} if it is a newer {@link #findRemovalSnapshot}. One with a write hold may be of a restore that is later abandoned. */
     public synchronized void recordRemoval(Snapshot observed) {
-        if (!acceptable.test(observed.topology())
+        if (continuesSnapshot(observed)
                 && !observed.holdsWrites()
-                && continuesSnapshot(observed)
+                && !acceptable.test(observed.topology())
                 && observed.seqNo() > findRemovalSnapshot().orElse(snapshot).seqNo()) {
             removalSnapshot = observed;
         }
