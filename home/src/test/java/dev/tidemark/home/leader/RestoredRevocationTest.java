@@ -159,7 +159,8 @@ class RestoredRevocationTest {
     }
 
     private static LinkStatus createLink(List<String> removedNodes, long lostSeqNo) {
-        return new LinkStatus(null, "us", List.of(), lostSeqNo, 0, 0, 0, true, false, lostSeqNo, List.of(), removedNodes);
+        return new LinkStatus(
+                null, "us", List.of(), lostSeqNo, 0, 0, 0, true, false, lostSeqNo, List.of(), removedNodes);
     }
 
     private void sendReport(LinkStatus link) {
