@@ -15,6 +15,7 @@
 **Second fix.** A node still took the whole snapshot if its voting relays differed from the backup's, or if it preceded the backup's last re-seed. It now uses that topology, together with its own log nodes, but keeps its snapshot, which is what it stores and gossips.
 Such a node is behind the backup, so after an abandonment the old home's snapshot is later, and replaces the topology. A log node of the restore still takes the snapshot, and so does any node once the restored home has re-seeded.
 Tests: `spreadsNoAbandonedRestoreFromANodeWithOtherVotingRelays`, `usesTheTopologyOfAHeldRestoreUntilTheOldHomeOffersALaterOne` and `takesTheSnapshotOfAHeldRestoreThatHasReseededTheRegions`.
+On real processes, the script with a replaced voting relay showed nothing at first, because a neighbour answered before a restored node. With the neighbours paused, the old home was fenced without this fix, and not with it.
 
 Its cost: after an abandoned `--replace-topology`, a node that was not behind keeps the restored topology, with the old log nodes, until its restart or the next catalog.
 
