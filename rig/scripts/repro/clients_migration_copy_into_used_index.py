@@ -17,6 +17,8 @@ from clients_support import fetch_sources, install_elasticdump, read_migration_c
 from harness import IS_CONTROL, PROJECT_DIRECTORY, Cluster, run_reproduction, send_request
 from opensearch_support import start_opensearch
 
+PURGE_STEP = r"If the copy fails, delete and \[purge\]\S+ the index in Tidemark"
+
 
 def read_reverse_commands() -> str:
     blocks = re.findall(r"```sh\n(.*?)```", (PROJECT_DIRECTORY / "docs/migration.md").read_text(), re.DOTALL)
@@ -60,8 +62,10 @@ def reproduce() -> list[str]:
         time.sleep(3)
         send_checked("PUT", f"{opensearch_url}/listings/_doc/relisted", {"price": 15})
         send_checked("PUT", f"{opensearch_url}/listings/_settings", {"gc_deletes": None})
-        if IS_CONTROL or "delete the index in Tidemark" in (PROJECT_DIRECTORY / "docs/migration.md").read_text():
+        if IS_CONTROL or re.search(PURGE_STEP, (PROJECT_DIRECTORY / "docs/migration.md").read_text()):
             send_checked("DELETE", f"{url}/listings")
+            for deleted_index in send_request("GET", f"{url}/_deleted_indices").body["indices"]:
+                send_checked("DELETE", f"{url}/_deleted_indices/{deleted_index['uuid']}")
             create_destination()
         results = [run_commands(read_migration_commands("Copy the documents"), check=False) for _ in range(2)]
         if all(result.returncode != 0 for result in results):
