@@ -244,3 +244,14 @@ That lag is the audit's, from each acknowledgement. `bench` counts from a write'
 It failed in its set-up, before any fault: fewer than 710 writes/s were saved, and a leader reported 201 ms of waiting for a CPU. The host withheld about a fifth of the CPU time later that hour.
 A regression is therefore not excluded, but [separate machines](log-regions.md#the-loss-of-home-at-30000-writess) held 30,000 writes/s on combined nodes of four cores. The [slow campaign](lag-status.md) was starved in the same way.
 [A shorter campaign](marketplace-peak.md#faults-at-that-size) ran on separate machines. The 20,000 new simulation seeds were not run, for lack of cores; the 1,000 of the test suite pass.
+
+## The campaigns on 0.5.0
+
+2027-01-10. `five_region_campaign.py --seed 20270110 --write-rate 5000 --search-rate 500 --duration 720` ran once at `1f4bd8bd`, alone on 32 cores. **It showed no violation, but did not pass:** only 8 of its faults hit the leader, and it requires 10.
+
+| faults in 720 s | on the leader | fewest of a kind | highest lag | longest write outage | violations |
+| --- | --- | --- | --- | --- | --- |
+| 113 | 8 | 14 | 2.7 s | 2.7 s | 0 |
+
+The cores were saturated, with a load average of 160, so each recovery took longer and fewer faults fitted. Flow control kept the lag under 3 s by refusing 855,038 of `bench`'s writes with 429: it saved 3,735 per second.
+0.4.0 was not run on this machine, so that does not show how much of the saturation is due to the fixes.

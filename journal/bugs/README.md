@@ -706,7 +706,6 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 - The simulated test of 246 has a replica that is nearly stopped. At a quarter of the write rate two cases failed: that shard reached the point, and then held back the other index. That is the open part of 84, a shard below `write.min_rate`.
 - The audit's workload sends no equal versions and no versioned deletes at cluster version 0.4. `history_checker` is slightly weaker than in 0.4.0.
 - `HomeLowerBoundTest` allows 18 s instead of 3 since the fix of 860. `homelog_lagging_node_leads_after_rollback` no longer pauses the leader, and the variants `--two-regions` force the recovery.
-- Two checks of the simulation, that no write gets 400 and that each move of home ends, are only [a patch](../simulation-checks.patch). It passed 250 seeds, and has not run on the other 1,000.
 - `PacketLossTest` warms up for 3 s longer than it first did. Three scripts allow longer set-ups since they were repaired, and one of 880 accepts a refused sale.
 
 ## Leads that nobody has settled

@@ -5,6 +5,8 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
@@ -36,6 +38,19 @@ record Convergence(SimulatedCluster cluster, Workload workload) {
         awaitCondition("only the placed replicas have files", this::areObsoleteReplicasDeleted);
         awaitCondition("every relay has recovered, and each region pulls one copy", this::isRelayTreeMinimal);
         awaitCondition("every gateway serves fresh reads", this::areReadsServed);
+        awaitCondition("every move of home has finished", this::isHomeMoveFinished);
+    }
+
+    /** After a drain at its target, a move waits for the operator to add a log node. */
+    private boolean isHomeMoveFinished() {
+        Topology topology = getCatalog().topology();
+        boolean awaitsOperator =
+                topology.listActiveNodes(topology.homeRegion(), Role.LOG).size() < Topology.MIN_LOG_NODE_COUNT;
+        return (topology.logMembership().leavingRegion() == null || awaitsOperator)
+                && cluster.getLogGroup()
+                        .findLeader()
+                        .filter(topology.listHomeLogNodes()::contains)
+                        .isPresent();
     }
 
     /** A delayed request can begin a rebuild at any time. */

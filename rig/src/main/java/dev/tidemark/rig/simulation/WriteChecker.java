@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Checks I10: a write is saved at most once, never if it was refused, and never after a write that was sent once its
- * timeout had ended. Each counter must equal the sum of its saved increments.
+ * timeout had ended. Each counter must equal the sum of its saved increments. Every write is valid, so none may get 400.
  */
 final class WriteChecker {
     private final SimulatedCluster cluster;
@@ -34,6 +34,9 @@ final class WriteChecker {
     }
 
     void checkResult(NumberedWrite write, WriteResult result) {
+        if (result.getHttpStatus() == 400) {
+            reportViolation(write + " is valid, but its result is " + result);
+        }
         if (result.error() != null && result.getHttpStatus() < 500 && !settledWrites.add(write)) {
             reportViolation(write + " is saved, but its result is " + result);
         }
