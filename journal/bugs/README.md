@@ -414,14 +414,14 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [469](469-abandoned-log-begins-write-hold.md) | fixed | stall | One log node with an abandoned disk begins a write hold. | `homelog_newer_disk_after_rollback_loses_writes` |
 | [480](480-restore-resets-voting-sets.md) | fixed | stall | A restore with `--replace-topology` reset the voting sets of surviving regions. | BackupTest |
 | [500](500-spares-elect-second-leader.md) | fixed | stall | After a move of home, spare log nodes with older logs elect a second leader. | LogMembershipTest |
-| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes, which are lost. Remaining: it still does if its disks and `cluster.yaml` name no other region, or if it reaches only removed or rolled-back ones (two of them, if its disks know four regions or more). | TopologyGossipTest; fixed part: `homelog_old_home_restored_after_move` |
+| [501](501-second-home-is-never-fenced.md) | open | loss | An old home that is restored from before a move while cut off takes writes, which are lost. Remaining: it still does if its disks and `cluster.yaml` name no other region, or if it reaches only regions that were rolled back or have not heard of their removal (two of them, if it knows four regions or more). | TopologyGossipTest; fixed part: `homelog_old_home_restored_after_move` |
 | [540](540-hidden-field-outlasts-first-cutover.md) | fixed | leak | A connected region returns a newly hidden field after another's cutover, or any region after the acknowledgement of the mapping. | `security_lagging_region_returns_hidden_field --cut`, RebuildTest, GatewayRoleTest |
 | [650](650-recover-skips-region-with-log-node.md) | fixed | loss | `recover` continues without a region that has a log node and the last writes. | `operator_recover_skips_region` |
 | [660](660-quantization-loses-neighbors.md) | fixed | wrong | Quantized vectors could miss almost every neighbor beside an outlier, in tight clusters, or for a short query. | VectorRecallTest |
 | [661](661-position-outlasts-alias-move.md) | fixed | wrong | `_changes?after_seq_no` through a moved alias omits changes. | ChangeFeedIT |
 | [662](662-rollback-exposes-hidden-change.md) | fixed | leak | After a rollback, the change feed shows a hidden value to the role `read`. | ChangeCacheTest |
 | [520](520-old-disk-during-relay-replacement.md) | fixed | wrong | An old relay disk during a replacement, or a leaf relay that keeps `--force-recovery` until its promotion, lowers the watermark. | HomeFloorTest RelayReplacementTest |
-| [701](701-crashed-log-node-ignores-fence.md) | open | promise | After a crash, an old log node ignores the fence of a restored home. Remaining: with late clocks and no contact between two restores, the abandoned home fences the newer one. | `operator_late_clock_fences_newer_home`; fixed part: `operator_restore_in_another_region --crash` |
+| [701](701-crashed-log-node-ignores-fence.md) | open | promise | After a crash, an old log node ignores the fence of a restored home. Remaining: with late clocks and no contact between two restores, the abandoned home fences the newer one. | `operator_late_clock_fences_newer_home`; fixed part: `operator_restore_in_another_region --crash`, TopologyGossipTest |
 | [702](702-export-omits-unflushed-writes.md) | fixed | loss | The export of a crashed log node omits the writes after its store's last flush. | HomeRoleTest |
 | [740](740-local-start-keeps-old-jvm-options.md) | fixed | crash | `local start` halts a node of a cluster that 0.3.0 started. | none |
 | [760](760-disk-passes-as-tmpfs.md) | fixed | loss | A disk that is mounted over a container's `/dev/shm` passes as a tmpfs. | `operator_container_restart_stops_service` |
@@ -438,7 +438,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [842](842-more-like-this-ignores-exhausted-budget.md) | fixed | wrong | `more_like_this` finds nothing for a document with millions of values. |  |
 | [843](843-aggregation-named-more-like-this.md) | fixed | promise | An aggregation named `more_like_this` cannot contain that query. |  |
 | [844](844-nested-object-ignores-deadline.md) | fixed | stall | A `nested` query does not check its deadline within an object. |  |
-| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with two old or empty relay disks, and its watermark falls. Remaining: it still falls if no index node or running gateway knows the later point, and home is unreachable or had no report of it. | `readpoint_old_and_empty_relay_disks`; fixed part: `readpoint_old_and_empty_relay_disks --connected` `readpoint_old_and_empty_relay_disks --connected --both-old` `readpoint_old_and_empty_relay_disks --running-gateway` |
+| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with two old or empty relay disks, and its watermark falls. Remaining: it still falls if no index node or running gateway knows the later point, and home is unreachable for 15 s, has another history, or holds writes and had no report of it. | `readpoint_old_and_empty_relay_disks`; fixed part: `readpoint_old_and_empty_relay_disks --connected` `readpoint_old_and_empty_relay_disks --connected --both-old` `readpoint_old_and_empty_relay_disks --connected --unreported` `readpoint_old_and_empty_relay_disks --running-gateway` |
 
 ## Found in 0.4.0 or since
 
@@ -497,7 +497,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [920](920-revoked-key-waiting-write.md) | fixed | loss | A write or `DELETE /index` that waits for a leader executes over 10 s after its key's revocation. | RoutingHomeClientTest, CatalogChangeResendTest, WriteForwarderTest, BulkRefusalOrderTest, WriteLeaseTest |
 | [921](921-template-copies-hidden-field.md) | fixed | leak | A template's `copy_to` gives a `read` key a hidden, unmapped field. | HiddenFieldsTest, RebuildTest |
 | [922](922-script-error-reveals-hidden-number.md) | fixed | leak | Script errors give a `write` key the exact value of a hidden number. The status of an increment, the change feed and a repeated write confirm guesses. | ScriptedUpdateTest, UpdateRoleTest |
-| [923](923-removed-node-keeps-access.md) | open | leak | A removed node's certificate keeps full access. Remaining: after a restore, until they are removed again, for a log node that works in the restored home, and for the nodes of a region that has since lost two voting relays or was removed. | CatalogRecoveryTest; fixed part: `security_removed_node_keeps_access`, `security_restore_returns_access_to_removed_node`, MembershipTest, TransportTlsTest, RaftTlsTest |
+| [923](923-removed-node-keeps-access.md) | open | leak | A removed node's certificate keeps full access. Remaining: after a restore, until they are removed again, for a log node that works in the restored home, and for the voting relays of a region that has since lost two of them or was removed. | CatalogRecoveryTest; fixed part: `security_removed_node_keeps_access`, `security_restore_returns_access_to_removed_node`, MembershipTest, RestoredRevocationTest, TransportTlsTest, RaftTlsTest |
 | [924](924-empty-key-file-revokes-keys.md) | open | stall | An `api-keys.txt` that is empty or partial during a copy revokes keys. Remaining: a copy that pauses for over 1 s, of a file without the comment lines that `init` now writes. | KeyReloadTest |
 | [925](925-errors-repeat-control-characters.md) | fixed | promise | Commands print control characters of their input, and echo a key in a refused `--url`. | ErrorOutputTest DocumentOutputTest |
 | [926](926-distinct-terms-crash-loop.md) | fixed | crash | Saved documents with many distinct terms end every node, again at each restart. | OversizedBuffersTest |
@@ -561,7 +561,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1001](1001-setting-acknowledged-before-served.md) | fixed | promise | `PUT _settings` is acknowledged before the region serves it. | `readpoint_setting_acknowledged_before_served`, GatewayRoleTest |
 | [1002](1002-month-retention-purges-after-minute.md) | fixed | loss | `deleted_retention: 1M` purges a deleted index after a minute. | MonthUnitTest |
 | [1003](1003-cumulative-patch-overloads-link.md) | fixed | promise | A job of increments overloads a link, because flow control ignores the size of their records. | AttributeUpdateCostTest |
-| [1010](1010-abandoned-bulk-revives-deleted.md) | open | loss | An abandoned bulk executes after the feed's later, confirmed delete. Remaining: for about 100 ms, an abandoned write can replace a later one if its request had already waited for another write (WriteLeaseTest). | none; fixed part: `feed_abandoned_bulk_revives_deleted` `feed_abandoned_bulk_revives_deleted --kill-gateway` † |
+| [1010](1010-abandoned-bulk-revives-deleted.md) | fixed | loss | An abandoned bulk executes after the feed's later, confirmed delete (WriteLeaseTest, WriteContentionTest). | `feed_abandoned_bulk_revives_deleted` `feed_abandoned_bulk_revives_deleted --kill-gateway` † |
 | [1011](1011-load-merges-rows-without-id.md) | fixed | loss | `load` merges the rows whose id is `NULL` or a rounded number. | SourceConverterTest |
 | [1012](1012-load-rounds-numbers.md) | fixed | wrong | `load` saves rounded numbers. | SourceConverterTest |
 | [1013](1013-load-moves-year-to-future.md) | fixed | wrong | `--date-format dd.MM.yy` reads 99 as 2099. | SourceConverterTest |
@@ -609,7 +609,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1261](1261-second-load-reverts-later-write.md) | fixed | loss | After a load without the directories of `recover`, the next one merges a row again over a later write. | BackupIT |
 | [1280](1280-load-converts-for-rebuild-target.md) | fixed | wrong | During a rebuild from `keyword` to a number, `load` alters the text. | SourceConverterTest |
 | [1281](1281-load-rejects-point-and-nested-columns.md) | fixed | promise | `load` rejects every CSV row with columns of a `geo_point` or a `nested` field. | SourceConverterTest |
-| [1290](1290-limits-reveal-size-of-hidden-values.md) | open | leak | The status of an update tells a `write` key the total size of a document's hidden values, and whether some hidden keys exist. Remaining: hidden values above about a quarter of `limits.max_document_bytes`, and the length of a hidden searchable number. | ScriptedUpdateTest |
+| [1290](1290-limits-reveal-size-of-hidden-values.md) | open | leak | The status of an update tells a `write` key the total size of a document's hidden values, and whether some hidden keys exist. Remaining: hidden values above about a quarter of `limits.max_document_bytes`, and whether a hidden integer has a fraction. | ScriptedUpdateTest |
 | [1310](1310-paced-feed-stays-throttled.md) | fixed | stall | After an overload, a paced feed keeps getting 429 while searches queue. | FlowControlTest |
 | [1340](1340-second-load-reverts-later-write.md) | fixed | loss | The second load that `load` advises applies a row again, over a later write. The same as 1261. | BackupIT |
 | [1341](1341-restarted-region-refuses-reads-during-hold.md) | fixed | stall | Caused by the fix of 860: a region that restarts without its markers answers 503 for the whole write hold. | `readpoint_power_loss_during_hold_stops_reads` |
@@ -634,7 +634,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1464](1464-late-hold-recovery-unindexes-document.md) | fixed | wrong | In a late write hold, `recover` copies a mapping that saved documents do not fit, and searches omit them. | ExportTargetTest |
 | [1465](1465-load-after-reseed-drops-announced-filter.md) | fixed | leak | After `reseed --before-load`, `load` exits with 0 although an applied `_source` filter is lost. | LogNodeExportTest |
 | [1466](1466-recover-accepts-newer-backup.md) | fixed | wrong | `recover` accepts a newer backup than the restored one, and a purged index returns. | BackupSelectionTest, ExportTargetTest |
-| [1480](1480-change-reverted-between-two-exports.md) | open | loss | A change that was reverted between two exports stays at home. Remaining: a cluster setting, and an index that was created and purged. | CatalogRecoveryTest; fixed part: CatalogRecoveryTest, ExportTargetTest |
+| [1480](1480-change-reverted-between-two-exports.md) | fixed | loss | A change that was reverted between two exports stays at home. | CatalogRecoveryTest, RecoveryPlanTest, ExportTargetTest |
 | [1481](1481-recover-exempts-home-that-has-moved.md) | fixed | loss | After a move of home, `recover` does not await the backup's home. | SurvivingHistoryTest |
 | [1482](1482-export-makes-old-tombstone-versioned.md) | fixed | wrong | After `export` and `load`, a tombstone of 0.3.0 refuses `_create` with 410. | LogNodeExportTest |
 | [1483](1483-deleted-index-hides-silent-region.md) | fixed | loss | `load` advises `--allow-missing-writes` for a deleted index before it has checked for silent regions. | ExportTargetTest |
@@ -648,7 +648,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1511](1511-new-index-on-hung-disk-stalls-region.md) | fixed | stall | A new index without replicas on a hung disk stalls every index of its region. | `readpoint_restore_beside_hung_disk_stalls_region --create` |
 | [1512](1512-second-hold-for-one-loss.md) | fixed | stall | A second write hold begins after `recover`, if an emptied region has served a lost position. | LostWriteDetectorTest |
 | [1520](1520-commits-take-whole-buffer-pool.md) | fixed | crash | At a start, each commit can keep twice the node's buffer pool on the heap. | OversizedBuffersTest |
-| [1521](1521-large-document-beside-large-requests.md) | open | crash | A document at the limit on tokens, beside other large requests, exhausts a heap of 512 MB. Remaining: no node ends in the script, but one reached 476 MB; the compilation of synonyms is charged to no pool. | `stress_all_requests_at_limits`; fixed parts: OversizedBuffersTest, ShadowLeaderTest, HitRendererTest, LargeSearchBodyTest, FetchBudgetTest, TermTableTest, RequestBudgetTest |
+| [1521](1521-large-document-beside-large-requests.md) | open | crash | A document at the limit on tokens, beside other large requests, exhausts a heap of 512 MB. Remaining: no node ends in the script, but one reached 476 MB; the compilation of synonyms has since halved, and is charged to no pool. | `stress_all_requests_at_limits`; fixed parts: OversizedBuffersTest, ShadowLeaderTest, HitRendererTest, LargeSearchBodyTest, FetchBudgetTest, TermTableTest, RequestBudgetTest, SynonymHeapTest |
 | [1522](1522-written-paths-outgrow-catalog.md) | fixed | crash | The written paths of many indexes can outgrow a Raft entry. | WrittenPathLimitTest |
 | [1523](1523-large-definitions-on-control-lane.md) | fixed | stall | Definitions and catalogs of megabytes use the lane of the heartbeats. | HomeSenderTest |
 | [1524](1524-failed-handler-leaves-request-open.md) | fixed | stall | A failure in the handler of a response leaves its request without an answer. | HomeSenderTest |
@@ -662,22 +662,40 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1555](1555-replay-fails-beside-unrelated-dotted-key.md) | fixed | loss | The fix of 880 does not apply to a document with any dotted key. | `writes_replay_fails_beside_unrelated_dotted_key` |
 | [1560](1560-paused-gateway-is-no-witness.md) | fixed | wrong | `recover` ignores a paused gateway that alone has served a lost write, and that gateway stops its region when it resumes. | ServedHistoryTest, RegionEvidenceTest, `readpoint_gateway_witness_is_lost` `readpoint_gateway_witness_is_lost --drain` |
 | [1561](1561-gateway-restart-erases-reported-loss.md) | fixed | wrong | A gateway's restart erases a loss that it has reported. | ServedHistoryTest, `readpoint_gateway_witness_is_lost --restart` |
-| [1562](1562-old-gateway-reads-within-hold.md) | open | wrong | A gateway of 0.4.0 serves the backup during the write hold. Remaining: a region in which no upgraded gateway has served the lost writes. | `upgrade_old_gateway_reads_within_hold --no-witness`; fixed part: ServedHistoryTest, `upgrade_old_gateway_reads_within_hold` |
+| [1562](1562-old-gateway-reads-within-hold.md) | open | wrong | A gateway of 0.4.0 serves the backup during the write hold. Remaining: a region in which a voting relay runs 0.4.0 too. | `upgrade_old_region_reads_within_hold`; fixed part: ServedHistoryTest, `upgrade_old_gateway_reads_within_hold`, `upgrade_old_gateway_reads_within_hold --no-witness` |
 | [1570](1570-equal-delete-clears-lost-delete.md) | fixed | wrong | After `--allow-missing-deletes`, an `external_gte` delete with the backup's version lets a replay revive the listing. | LostDeleteTest |
 | [1571](1571-export-advises-deleting-restored-index.md) | fixed | promise | `export --data-dir` and `load` advise deleting an index that the new home has restored. | LogNodeExportTest |
 | [1572](1572-recover-names-region-without-export.md) | fixed | promise | `recover` names no step that works if only a gateway has served the lost writes. | RecoverCommandTest |
 | [1573](1573-recovered-indexes-share-uuid.md) | fixed | loss | The indexes that one recovery copies have the same uuid, so after their deletion a purge removes another index. | CatalogRecoveryTest |
-| [1590](1590-emptied-node-spreads-abandoned-restore.md) | open | stall | A node that starts empty during the hold makes an abandoned restore fence the intact home. Remaining: a node of 0.4.0 still does, and one that has other voting relays than the backup or has missed its last re-seed. | TopologyGossipTest; fixed part: `operator_emptied_gateway_spreads_abandoned_restore` |
-| [1591](1591-skipped-exports-forget-revocations.md) | open | leak | A restore without its exports returns access to revoked nodes. Remaining: for members of the backup, if home has no write hold when the regions report, as after `restore --skip-exports`; and for names that only an unreachable region knows. | RestoredRevocationTest; fixed part: `security_skipped_exports_forget_revocations` |
+| [1590](1590-emptied-node-spreads-abandoned-restore.md) | open | stall | A node that starts empty during the hold makes an abandoned restore fence the intact home. Remaining: a node of 0.4.0 still does. | `ADOPTS_HELD` in `restore_fence.pml`; fixed part: TopologyGossipTest, `operator_emptied_gateway_spreads_abandoned_restore` |
+| [1591](1591-skipped-exports-forget-revocations.md) | open | leak | A restore without its exports returns access to revoked nodes. Remaining: for names that only a region knows that is unreachable until the re-seed. | RestoredRevocationTest; fixed part: `security_skipped_exports_forget_revocations` |
 | [1600](1600-load-drops-reverting-write.md) | fixed | loss | `load` silently drops a write of the old home that gave a field its earlier value. | DocumentHistoryTest |
 | [1601](1601-load-drops-increment-before-different-versions.md) | fixed | loss | `load` silently drops an equal increment if the homes' external versions differ. | DocumentHistoryTest |
-| [1602](1602-recovered-put-blocks-versioned-delete.md) | open | wrong | After `recover`, a document that 0.3.0 wrote after the backup refuses a delete with the database's next version. | `upgrade_recovered_put_blocks_versioned_delete` |
+| [1602](1602-recovered-put-blocks-versioned-delete.md) | open | wrong | After `recover`, a document that 0.3.0 wrote after the backup refuses a delete with the database's next version. Remaining: one with an unversioned attribute update since the upgrade. | `upgrade_recovered_put_blocks_versioned_delete --counter`; fixed part: WriteRulesTest, LogNodeExportTest, `upgrade_recovered_put_blocks_versioned_delete` |
 | [1603](1603-repeated-load-omits-increment-after-retention.md) | fixed | loss | Once home's log lacks its increment, a repeated load no longer names the missing one. | DocumentHistoryTest |
 | [1630](1630-dotted-assignment-fails-in-replay.md) | fixed | wrong | Caused by the fix of 1554: a replayed assignment to a dotted key fails on its cleared parent. | `writes_replay_fails_on_dotted_key_of_cleared_parent` |
 | [1631](1631-assignment-reveals-hidden-elements.md) | fixed | leak | Caused by the fix of 880: an assignment tells a `write` key whether an array has hidden elements. | `security_assignment_reveals_hidden_elements` |
 | [1632](1632-increment-hides-later-write.md) | fixed | loss | A counter at the same gateway lets an abandoned update replace a confirmed sale. | `writes_increment_hides_later_write` |
 | [1650](1650-intact-replica-reports-failure.md) | fixed | promise | Caused by the fix of 952: an intact replica reports a failure in order to be opened again. | RecoveryTest |
-| [1651](1651-restore-omits-newer-region.md) | open | loss | After `restore --home` into an emptied region, `recover` ends the hold without the writes of a region that joined after the backup. | `operator_restore_omits_newer_region` |
+| [1651](1651-restore-omits-newer-region.md) | fixed | loss | After `restore --home` into an emptied region, `recover` ends the hold without the writes of a region that joined after the backup. | RegionEvidenceTest, `operator_restore_omits_newer_region` |
+| [1700](1700-noop-hides-later-write.md) | fixed | loss | An abandoned write replaces a later update that was confirmed as a no-op. | WriteLeaseTest |
+| [1701](1701-replay-fails-beside-shorter-key.md) | fixed | wrong | A replayed assignment below `stock['9.5']` fails beside the key `9`, and undoes a sale. | ScriptedUpdateTest |
+| [1702](1702-assignment-erases-other-spelling.md) | fixed | loss | A script erases a value that is stored under another spelling of its field's parent. | ScriptedUpdateTest |
+| [1703](1703-many-paths-stall-writes.md) | fixed | stall | Updates with many long paths, in an index that hides fields, stall the writes of every index. | ScriptedUpdateTest |
+| [1720](1720-log-size-reveals-hidden-value.md) | open | leak | A `write` key and a `read` key read a hidden value from the compressed size of the log. | `security_log_size_reveals_hidden_value` |
+| [1721](1721-updates-reveal-hidden-members.md) | open | leak | Some updates still tell a `write` key whether a hidden member exists. | `security_null_reveals_hidden_elements` |
+| [1722](1722-load-swaps-columns-after-reordered-header.md) | fixed | wrong | `load` saves swapped columns after a repeated header in another order. | DocumentReaderTest |
+| [1740](1740-load-drops-versioned-increment.md) | fixed | loss | `load` silently drops an increment that a feed sent with an external version. | DocumentHistoryTest |
+| [1741](1741-load-writes-older-version-over-newer.md) | fixed | loss | `load` writes an `external_gte` put with the base's version over home's put of a higher version. | RowMergeTest |
+| [1742](1742-load-drops-higher-version-of-equal-source.md) | fixed | loss | `load` drops the higher external version of an id that both homes created with equal sources. | RowMergeTest |
+| [1743](1743-load-mixes-geo-points.md) | fixed | wrong | `load` merges two geo points into one that neither home confirmed. | RowMergeTest |
+| [1760](1760-repeated-version-hides-reverting-write.md) | open | loss | `load` silently drops an `external_gte` put of the old home that repeats a version and gives a field its earlier value. | DocumentHistoryTest, `operator_load_drops_repeated_version`; fixed part: DocumentHistoryTest |
+| [1791](1791-load-drops-fields-that-resemble-metadata.md) | fixed | loss | `load` drops a field beside `_source` that is named `fields` or has a leading underscore. | DocumentReaderTest |
+| [1792](1792-upgrade-turns-replacement-minutes-into-months.md) | fixed | stall | Caused by the fix of 1002: a stored `placement.replace_after: 5M` becomes 155 days at the upgrade. | MonthUnitTest, GatewayRoleTest |
+| [1800](1800-lost-catalog-reverts-reseeded-topology.md) | fixed | wrong | After a re-seed that restores two replaced voting relays, a node keeps the lost topology, and its gateway answers 503 or serves the lost history. | `operator_gateway_added_after_backup`† |
+| [1801](1801-dropped-voters-serve-lost-history.md) | fixed | wrong | Two relays that joined after the backup never learn of the re-seed, and keep serving the lost history. | RelayReplacementTest |
+| [1802](1802-reseed-below-gateway-position.md) | fixed | stall | A re-seed stays below a position above home's clock that only a gateway or an index node has served. | RegionEvidenceTest |
+| [1803](1803-power-loss-stops-stale-reads.md) | open | stall | The cost of the fix of 860: after a power loss, a connected region answers 503 until it has caught up. | RelayReplacementTest |
 
 ## Limits for which no fix is known
 

@@ -23,6 +23,12 @@ final class StoredCluster {
     /** The archive of the formats that this build writes. */
     static final String CURRENT_ARCHIVE = "stored-cluster-0.5.0.zip";
 
+    /** A cluster after a restore and {@code recover}, in the formats that this build writes. */
+    static final String RECOVERED_ARCHIVE = "stored-cluster-0.5.0-recovered.zip";
+
+    /** The name that the lost history of {@link #RECOVERED_ARCHIVE} has revoked. */
+    static final String REVOKED_NODE = "retired-1";
+
     /** The archives with external versions and a retained index. */
     static final List<String> VERSION_4_ARCHIVES =
             List.of("stored-cluster-4.zip", "stored-cluster-0.4.0.zip", CURRENT_ARCHIVE);

@@ -11,6 +11,7 @@ import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.cli.StoredCluster.Document;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CompletedRecovery;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.record.DocumentRecord;
@@ -32,6 +33,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -67,13 +69,7 @@ class StoredClusterIT {
                 checkProducts(cluster);
             }
             checkBackup(cluster.getProcesses());
-            // A node replaces a file that it cannot read from its peers, which the checks above would not notice.
-            for (String node : cluster.getProcesses().getEndpoints().nodes().keySet()) {
-                assertThat(Files.readAllLines(cluster.getProcesses().getLogFile(node)))
-                        .filteredOn(
-                                line -> line.matches("(?i).*(corrupt|discard|starts a backfill|copies the commit).*"))
-                        .isEmpty();
-            }
+            checkNoFileWasReplaced(cluster);
             if (StoredCluster.VERSION_4_ARCHIVES.contains(archiveName)) {
                 checkDeletedIndex(cluster);
             }
@@ -120,6 +116,46 @@ class StoredClusterIT {
         try (DocumentStore store =
                 new DocumentStore(storeDirectory, catalog.topology(), STORE_MEMORY_BYTES, () -> {}, Assertions::fail)) {
             assertThat(store.readReceipts().orElseThrow().rowsBySeqNo()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void servesARecoveredClusterAndKeepsTheRecordOfItsRecovery() throws IOException {
+        Path directory = extractArchive(StoredCluster.RECOVERED_ARCHIVE);
+        Catalog storedCatalog = Backup.openBackup(directory.resolve(StoredCluster.BACKUP_DIRECTORY))
+                .readCatalog();
+        assertThat(storedCatalog.topology().removedNodes()).containsExactly(StoredCluster.REVOKED_NODE);
+        assertThat(storedCatalog.history().skippedRanges()).isNotEmpty();
+        CompletedRecovery recovery = requireNonNull(storedCatalog.lastRecovery());
+        assertThat(recovery.exportSeqNo()).isStrictlyBetween(recovery.backupSeqNo(), recovery.endSeqNo());
+
+        deleteAckMarkers(directory);
+        try (TestCluster cluster = StoredCluster.startCluster(directory)) {
+            cluster.verifyReplicas(INDEX);
+            JsonNode response = cluster.execute(HOME, "GET", "/" + INDEX + "/_search", "");
+            assertThat(response.requiredAt("/hits/hits").findValuesAsString("_id"))
+                    .containsExactlyInAnyOrder("kept", "added", "later");
+            // The version of the delete of "sold" is 20, and that of "lost" is unknown.
+            assertThat(putWithExternalVersion(cluster, "sold", 15)).isEqualTo(409);
+            assertThat(putWithExternalVersion(cluster, "sold", 21)).isEqualTo(201);
+            assertThat(putWithExternalVersion(cluster, "lost", 21)).isEqualTo(410);
+            checkNoFileWasReplaced(cluster);
+        }
+    }
+
+    private static int putWithExternalVersion(TestCluster cluster, String id, long version) throws IOException {
+        String path = "/" + INDEX + "/_doc/" + id + "?version_type=external&version=" + version;
+        return cluster.getTarget(HOME)
+                .execute(RestRequest.create("PUT", path, "{}"))
+                .status();
+    }
+
+    /** A node replaces a file that it cannot read from its peers, which no response would show. */
+    private static void checkNoFileWasReplaced(TestCluster cluster) throws IOException {
+        for (String node : cluster.getProcesses().getEndpoints().nodes().keySet()) {
+            assertThat(Files.readAllLines(cluster.getProcesses().getLogFile(node)))
+                    .filteredOn(line -> line.matches("(?i).*(corrupt|discard|starts a backfill|copies the commit).*"))
+                    .isEmpty();
         }
     }
 

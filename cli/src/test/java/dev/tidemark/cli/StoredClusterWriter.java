@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** Writes {@link StoredCluster#CURRENT_ARCHIVE}. It runs only when {@code -Dit.test} names it; see docs/formats.md. */
+/** Writes the current archives of {@link StoredCluster}. It runs only when {@code -Dit.test} names it; see docs/formats.md. */
 class StoredClusterWriter {
     private static final Pattern ARCHIVED_PATH = Pattern.compile("local\\.json|(data|backup|two-region-backup)/.*");
 
@@ -64,15 +64,74 @@ class StoredClusterWriter {
             sendWrites(cluster, StoredCluster.listWritesAfterBackup());
             cluster.fetchWatermark(INDEX);
             processes.getEndpoints().nodes().keySet().forEach(processes::killNode);
-            writeArchive(directory);
+            writeArchive(directory, StoredCluster.CURRENT_ARCHIVE);
         }
     }
 
+    @Test
+    void writesTheRecoveredArchive() throws IOException {
+        Path directory = TestCluster.createEmptyDirectory("stored-writer-recovered");
+        try (TestCluster cluster = StoredCluster.startCluster(directory)) {
+            LocalCluster processes = cluster.getProcesses();
+            String documentPath = "/" + INDEX + "/_doc/";
+            cluster.createIndex(INDEX, "{\"settings\": {\"number_of_shards\": 1, \"allow_recreate\": true}}");
+            for (String id : List.of("kept", "sold", "lost")) {
+                cluster.execute(HOME, "PUT", documentPath + id + "?version=10&version_type=external", "{}");
+            }
+            Path restoredBackup = directory.resolve("restored-backup");
+            createBackup(cluster, restoredBackup);
+            cluster.execute(HOME, "POST", "/_cluster/nodes/" + StoredCluster.REVOKED_NODE + "/_revoke", "");
+            cluster.execute(HOME, "DELETE", documentPath + "sold?version=20&version_type=external", "");
+            cluster.execute(HOME, "PUT", documentPath + "added?refresh=true", "{}");
+            recoverHome(cluster, restoredBackup);
+            byte[] lostDeleteRow = """
+                    {"delete": {"_id": "lost", "if_max_seq_no": %d, "version": 0, "version_type": "external_gte", "_external_version": "0:lost_delete"}}
+                    """.formatted(cluster.fetchWatermark(INDEX)).getBytes(UTF_8);
+            sendBulk(cluster, lostDeleteRow);
+            createBackup(cluster, directory.resolve(StoredCluster.BACKUP_DIRECTORY));
+            cluster.fetchWatermark(INDEX);
+            processes.getEndpoints().nodes().keySet().forEach(processes::killNode);
+            writeArchive(directory, StoredCluster.RECOVERED_ARCHIVE);
+        }
+    }
+
+    private static void recoverHome(TestCluster cluster, Path backupDirectory) throws IOException {
+        LocalCluster processes = cluster.getProcesses();
+        List<String> logNodes = processes.getTopology().listLogNodes();
+        logNodes.forEach(processes::killNode);
+        for (String node : logNodes) {
+            runCommand(
+                    "restore",
+                    "--from=" + backupDirectory,
+                    "--config=" + processes.getDirectory().resolve("cluster.yaml"),
+                    "--name=" + node,
+                    "--data-dir=" + processes.getEndpoints().getNode(node).dataDir(),
+                    "--replace");
+        }
+        logNodes.forEach(node -> processes.startNode(node, false));
+        waitFor("the mismatch")
+                .until(() -> cluster.execute(HOME, "GET", "/_replication", "")
+                        .at("/regions/" + HOME + "/history_mismatch")
+                        .asBoolean(false));
+        runCommand(
+                "recover",
+                "--url=" + getUrl(cluster),
+                "--backup=" + backupDirectory,
+                "--to=" + processes.getDirectory().resolve("exports"));
+        waitFor("the re-seed")
+                .until(() -> cluster.execute(HOME, "PUT", "/" + INDEX + "/_doc/later?refresh=true", "{}") != null);
+    }
+
+    private static void runCommand(String... arguments) {
+        assertThat(Tidemark.createCommandLine().execute(arguments)).isZero();
+    }
+
+    private static URI getUrl(TestCluster cluster) {
+        return cluster.getProcesses().getEndpoints().getRegion(HOME).gateways().getFirst();
+    }
+
     private static void createBackup(TestCluster cluster, Path backupDirectory) {
-        URI url =
-                cluster.getProcesses().getEndpoints().getRegion(HOME).gateways().getFirst();
-        assertThat(Tidemark.createCommandLine().execute("backup", "--url=" + url, "--to=" + backupDirectory))
-                .isZero();
+        runCommand("backup", "--url=" + getUrl(cluster), "--to=" + backupDirectory);
     }
 
     private static void createProductIndex(TestCluster cluster, Path directory) throws IOException {
@@ -148,20 +207,25 @@ class StoredClusterWriter {
     }
 
     private static void sendWrites(TestCluster cluster, List<Write> writes) throws IOException {
-        byte[] body = writes.stream().map(Write::toBulkLines).collect(joining()).getBytes(UTF_8);
+        sendBulk(
+                cluster,
+                writes.stream().map(Write::toBulkLines).collect(joining()).getBytes(UTF_8));
+    }
+
+    private static void sendBulk(TestCluster cluster, byte[] body) throws IOException {
         RestRequest request = RestRequest.createBulk("/" + INDEX + "/_bulk", body);
         assertThat(cluster.getTarget(HOME).execute(request).requireJson().toString())
                 .contains("\"errors\":false");
     }
 
-    private static void writeArchive(Path directory) throws IOException {
+    private static void writeArchive(Path directory, String archiveName) throws IOException {
         List<Path> files = StoredCluster.listFiles(directory).stream()
                 .filter(file -> ARCHIVED_PATH
                         .matcher(directory.relativize(file).toString())
                         .matches())
                 .filter(file -> !OMITTED_PATH.matcher(file.toString()).matches())
                 .toList();
-        Path archiveFile = StoredCluster.ARCHIVE_DIRECTORY.resolve(StoredCluster.CURRENT_ARCHIVE);
+        Path archiveFile = StoredCluster.ARCHIVE_DIRECTORY.resolve(archiveName);
         Files.deleteIfExists(archiveFile);
         try (FileSystem archive = FileSystems.newFileSystem(archiveFile, Map.of("create", true))) {
             StoredCluster.copyFiles(files, directory, archive.getPath("/"));

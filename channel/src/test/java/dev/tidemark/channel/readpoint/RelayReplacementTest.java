@@ -222,16 +222,29 @@ class RelayReplacementTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void resumesAtTheLastPointAfterAPowerLossWithOneEmptyDisk(boolean isConnected) {
+        restartBehindWithOneEmptyDisk(isConnected, isConnected ? FORCED : Settings.DEFAULTS);
+
+        assertThat(countReads(Duration.ofSeconds(1))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    /** An expected failure (bug 1803): a region that is behind must answer. */
+    @Test
+    void resumesInAConnectedRegionAfterAPowerLossWithoutAnOverride() {
+        restartBehindWithOneEmptyDisk(true, Settings.DEFAULTS);
+
+        assertThat(countReads(Duration.ofSeconds(1))).isZero();
+        assertThat(violations).isEmpty();
+    }
+
+    private void restartBehindWithOneEmptyDisk(boolean isConnected, Settings settings) {
         startRegion(3);
         region.stalledIndexNodes.addAll(INDEX_NODES);
         region.simulation.runFor(Duration.ofSeconds(2));
         region.connected = isConnected;
         disks.put("relay-1", new SimulatedDisk());
-        RELAYS.forEach(relay -> restartRelay(relay, disks.get(relay), isConnected ? FORCED : Settings.DEFAULTS));
+        RELAYS.forEach(relay -> restartRelay(relay, disks.get(relay), settings));
         region.simulation.runFor(Duration.ofSeconds(17));
-
-        assertThat(countReads(Duration.ofSeconds(1))).isPositive();
-        assertThat(violations).isEmpty();
     }
 
     @Test
