@@ -682,6 +682,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1701](1701-replay-fails-beside-shorter-key.md) | fixed | wrong | A replayed assignment below `stock['9.5']` fails beside the key `9`, and undoes a sale. | ScriptedUpdateTest |
 | [1702](1702-assignment-erases-other-spelling.md) | fixed | loss | A script erases a value that is stored under another spelling of its field's parent. | ScriptedUpdateTest |
 | [1703](1703-many-paths-stall-writes.md) | fixed | stall | Updates with many long paths, in an index that hides fields, stall the writes of every index. | ScriptedUpdateTest |
+| [1704](1704-absence-reported-beyond-max-lag.md) | fixed | promise | A 404 is answered with a lag above `max_lag`. | MaxLagReadTest |
 | [1720](1720-log-size-reveals-hidden-value.md) | open | leak | A `write` key and a `read` key read a hidden value from the compressed size of the log. | `security_log_size_reveals_hidden_value` |
 | [1721](1721-updates-reveal-hidden-members.md) | open | leak | Some updates still tell a `write` key whether a hidden member exists. | `security_null_reveals_hidden_elements` |
 | [1722](1722-load-swaps-columns-after-reordered-header.md) | fixed | wrong | `load` saves swapped columns after a repeated header in another order. | DocumentReaderTest |

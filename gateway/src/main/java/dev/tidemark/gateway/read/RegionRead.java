@@ -130,7 +130,10 @@ final class RegionRead<T> {
 
     private void handleOperationFailure(ReadPoint point, Throwable failure) {
         if (failure instanceof ApiException error) {
-            finishRead(new ReadResult.Failure<>(point, error));
+            // A 404 describes the state at the point, so it must meet the demand as a result does.
+            if (error.getStatus() != 404 || checkDemand(point)) {
+                finishRead(new ReadResult.Failure<>(point, error));
+            }
         } else if (!(failure instanceof ReplicaUnavailableException unavailable)) {
             failRead(failure);
         } else if (lastAttempt) {
