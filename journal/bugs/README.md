@@ -686,6 +686,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1720](1720-log-size-reveals-hidden-value.md) | open | leak | A `write` key and a `read` key read a hidden value from the compressed size of the log. | `security_log_size_reveals_hidden_value` |
 | [1721](1721-updates-reveal-hidden-members.md) | open | leak | Some updates still tell a `write` key whether a hidden member exists. | `security_null_reveals_hidden_elements` |
 | [1722](1722-load-swaps-columns-after-reordered-header.md) | fixed | wrong | `load` saves swapped columns after a repeated header in another order. | DocumentReaderTest |
+| [1724](1724-bulk-helper-times-out-beside-searches.md) | open | promise | While searches queue, the default bulks of the Node.js helper outlast its timeout, and the job fails. | `clients_bulk_helper_times_out_beside_searches` † |
 | [1740](1740-load-drops-versioned-increment.md) | fixed | loss | `load` silently drops an increment that a feed sent with an external version. | DocumentHistoryTest |
 | [1741](1741-load-writes-older-version-over-newer.md) | fixed | loss | `load` writes an `external_gte` put with the base's version over home's put of a higher version. | RowMergeTest |
 | [1742](1742-load-drops-higher-version-of-equal-source.md) | fixed | loss | `load` drops the higher external version of an id that both homes created with equal sources. | RowMergeTest |
