@@ -148,7 +148,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [81](081-large-frame-stalls-slow-link.md) | open | stall | A bulk of 3 MB stops replication over a slow link. Remaining: without flow control, a dip below the write rate on a link with a short queue costs up to 4.1 s of lag where 2 s is explained (`SlowLinkTest`). | none; fixed part: `region_large_frame_stalls_slow_link` `flow_link_dip_on_short_queue` |
 | [82](082-burst-after-gateway-pause.md) | fixed | promise | The burst after a gateway's pause takes 3.4 to 3.9 s. | `flow_burst_after_gateway_pause` † |
 | [83](083-two-wan-copies.md) | fixed | promise | Two relays pull the WAN copy after a leader's death. Bug 82 suffices to explain two of run 12's three lags of 3.7 to 4.0 s; the third has no record. | `region_two_wan_copies_after_leader_death` † |
-| [84](084-slow-region-holds-nobody-back.md) | open | promise | A slow region exceeds 3 s; writers are now held back. Remaining: a sudden fall to about a quarter of the write rate or less, and a region below `write.min_rate`. | `region_impaired_link_exceeds_lag` `region_slow_nodes_exceed_lag` †; fixed part: `region_slow_nodes_exceed_lag --half-load` † |
+| [84](084-slow-region-holds-nobody-back.md) | open | promise | A slow region exceeds 3 s; writers are now held back. Remaining: a sudden fall to about a quarter of the write rate or less, a region below `write.min_rate`, and a start of all its nodes under full load on few cores. | `region_impaired_link_exceeds_lag` `region_slow_nodes_exceed_lag` †; fixed part: `region_slow_nodes_exceed_lag --half-load` † |
 | [85](085-hung-disk-stalls-catch-up.md) | fixed | stall | One hung disk stops the whole region's catch-up. | `region_hung_disk_stalls_catch_up` |
 | [86](086-index-node-without-inbound-connections.md) | fixed | stall | An index node that accepts no connections stalls rebuilds and other indexes. | `partition_index_node_without_inbound_connections` |
 | [87](087-rebuild-starves-under-searches.md) | fixed | stall | A rebuild does not end under a lasting search load. | `rebuild_starves_under_searches` |
