@@ -53,6 +53,7 @@ class BatchJobSimulationTest {
         System.out.println("p99 lag " + idleLagMs + " ms idle, " + startLagMs + " ms at the start, then " + lagMs
                 + " ms beside " + savedBatchCount / 10 + " writes/s");
 
+        assertThat(startLagMs).isLessThan(3_000);
         assertThat(lagMs).isLessThanOrEqualTo(idleLagMs + 150);
         assertThat(failedDeleteCount).isZero();
         assertThat(savedBatchCount / 10).isGreaterThan(CAPACITY * 7 / 10);
