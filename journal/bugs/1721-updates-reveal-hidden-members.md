@@ -12,6 +12,16 @@
 
 The tester's fuzzer also told such documents apart by `noop`, by the type of a change in the feed, and by an empty parent in the result.
 
-**Open.** No fix has been built, for lack of time. Each row could be decided without the document: the first by omitting the refusal if a descendant may be hidden, the others by a 403. The second 403 would refuse ordinary assignments under `includes`.
+**Fix of the first row.** An array without a visible scalar counts as an empty one, if `excludes` can hide a path below it. Both get 200. Omitting the refusal for every such path would also have kept a dotted key beside a cleared array of visible elements ([288](288-update-keeps-other-spelling.md#unmapped-paths)).
 
-**Test.** `security_null_reveals_hidden_elements`, which is expected to fail.
+**Fix of the third row.** A key below `admin` gets 403 for a dotted key into a `nested` field, if that path is hidden or its object may contain a hidden one. The request alone decides. The cost is that it must send `{"bids":{"limit":0}}` instead.
+
+**Open: the second row, and the fuzzer's differences.** Under `includes`, an array of hidden elements reads as a missing parent, so treating `[]` differently would only move the leak. No rule was built, because each of these does more harm than the one bit:
+
+| rule | what it breaks |
+| --- | --- |
+| 403 for every assignment below a parent that `includes` may omit | `ctx._source.offer.state = 'sold'` works in 0.4.0 under `includes: ["offer.state"]` or `["offer.*"]`. After an upgrade, the sold listing would stay. |
+| 400 whenever the parent reads as missing | A replay would fail on a parent that a later update has cleared, and drop the script's other fields. That is 880 again. |
+| 200, replacing the array | It silently deletes the hidden elements. |
+
+**Tests.** `ScriptedUpdateTest`: `judgesANullBesideALongerKeyByTheVisibleElements` and `revealsNoHiddenMemberOfANestedFieldByADottedKey`. `security_null_reveals_hidden_elements` is expected to fail, in its case `included`.

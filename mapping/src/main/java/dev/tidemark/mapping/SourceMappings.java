@@ -43,6 +43,10 @@ public final class SourceMappings {
         return mapping != null && schema.readsPath(path) ? mapping : null;
     }
 
+    public boolean isNested(String path) {
+        return findMapping(path) instanceof ObjectMapping object && object.nested() != null;
+    }
+
     /** Returns whether a source is valid if each of its top-level members is valid by itself, and no two of them spell the same path. */
     public boolean hasIndependentMembers() {
         return independentMembers;

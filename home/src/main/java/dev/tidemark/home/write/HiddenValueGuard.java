@@ -81,6 +81,20 @@ final class HiddenValueGuard {
         };
     }
 
+    /** Returns whether the stored value of {@code member} is an array that may have hidden members, and has no visible scalar. */
+    static boolean hasOnlyHiddenElements(MergedMember member, IndexRules index) {
+        Member stored = member.getStoredValue();
+        String path = index.hidesFields() && stored.isArray() ? member.findPath(MAX_PATH_LENGTH) : null;
+        Predicate<String> isHidden = cacheResults(index::hidesPath);
+        return path != null
+                && index.mayExcludeDescendant(path)
+                && !hasMatchingValue(
+                        path,
+                        stored,
+                        (valuePath, value) -> !value.isObject() && !value.isArray() && !isHidden.test(valuePath),
+                        new VisitedPaths(stored.end() - stored.start()));
+    }
+
     /** An array of objects replaces the stored ones with their hidden members. */
     private static boolean replacesPath(byte[] patch, Predicate<String> pathFilter, IndexRules index) {
         Predicate<String> isSelected = cacheResults(pathFilter);
@@ -122,6 +136,7 @@ final class HiddenValueGuard {
         }
         edit.listPatches()
                 .forEach(patch -> index.getRestrictedLimits().checkSuppliedValues(patch, maxPathCharacterCount));
+        edit.listPatches().forEach(patch -> checkDottedKeys(index.getRootPath(), JsonMembers.wrapRoot(patch), index));
         for (String path : index.findPartialPoints(edit).listPaths()) {
             if (index.hidesPath(path)) {
                 throw new ApiException(
@@ -130,6 +145,37 @@ final class HiddenValueGuard {
                         "an update of a part of the hidden geo point [" + path
                                 + "] needs an API key with the role [admin]; send the whole point");
             }
+        }
+    }
+
+    /** A dotted key that enters a {@code nested} field is valid only if it replaces a stored member. {@code object} is at {@code parent}. */
+    private static void checkDottedKeys(MappedPath parent, Member object, IndexRules index) {
+        for (Member member : object.listChildren()) {
+            String name = member.name();
+            MappedPath path = parent;
+            int start = 0;
+            for (int end = name.indexOf('.'); end >= 0 && path != MappedPath.UNMAPPED; end = name.indexOf('.', start)) {
+                path = path.resolveChild(name.substring(start, end));
+                start = end + 1;
+                if (path.isNested()) {
+                    checkNestedMember(path.getName(), name.substring(start), member, index);
+                }
+            }
+            if (member.isObject() && path != MappedPath.UNMAPPED) {
+                checkDottedKeys(path.resolveChild(name.substring(start)), member, index);
+            }
+        }
+    }
+
+    private static void checkNestedMember(String nestedPath, String memberName, Member value, IndexRules index) {
+        String path = nestedPath + "." + memberName;
+        if (index.hidesPath(path) || (value.isObject() && index.mayExcludeDescendant(path))) {
+            throw new ApiException(
+                    403,
+                    "security_exception",
+                    "an update of [" + path
+                            + "], which is or may contain a hidden field, by a dotted key needs an API key with the role"
+                            + " [admin]; send the [nested] field [" + nestedPath + "] as an object");
         }
     }
 

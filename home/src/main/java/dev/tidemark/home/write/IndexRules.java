@@ -110,6 +110,7 @@ final class IndexRules {
         return new UnmappedPrefixes.Policy(
                 () -> HiddenValueGuard.clearsHiddenPath(patch, this),
                 HiddenValueGuard.createHiddenMemberFilter(this, maxMemberCount),
+                member -> HiddenValueGuard.hasOnlyHiddenElements(member, this),
                 checksRepeatedClear);
     }
 
@@ -214,6 +215,10 @@ final class IndexRules {
     boolean isReadableInteger(String path) {
         return rootPath.getGenerations().stream()
                 .allMatch(generation -> !generation.hidesPath(path) || generation.isSearchableInteger(path));
+    }
+
+    MappedPath getRootPath() {
+        return rootPath;
     }
 
     boolean mayExcludeDescendant(String path) {

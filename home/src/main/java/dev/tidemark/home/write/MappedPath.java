@@ -45,6 +45,11 @@ final class MappedPath {
         return childPrefix.substring(0, childPrefix.length() - 1);
     }
 
+    /** Returns whether any generation maps this path, which is below the root, as {@code nested}. */
+    boolean isNested() {
+        return generations.stream().anyMatch(generation -> generation.isNested(getName()));
+    }
+
     /** Returns the path of the member {@code name}, which may be dotted. */
     MappedPath resolveChild(String name) {
         String path = childPrefix + name;

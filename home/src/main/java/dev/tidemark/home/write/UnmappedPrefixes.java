@@ -25,11 +25,16 @@ final class UnmappedPrefixes {
      *
      * @param skipsCheck asked only if the merge would otherwise be refused
      * @param isHidden selects the stored members whose presence no refusal may reveal
+     * @param hasOnlyHiddenElements selects the stored arrays that count as empty ones
      * @param checksRepeatedClear whether a path that is already cleared is checked too
      */
-    record Policy(BooleanSupplier skipsCheck, Predicate<MergedMember> isHidden, boolean checksRepeatedClear) {
+    record Policy(
+            BooleanSupplier skipsCheck,
+            Predicate<MergedMember> isHidden,
+            Predicate<MergedMember> hasOnlyHiddenElements,
+            boolean checksRepeatedClear) {
         static Policy ofVisibleMembers(BooleanSupplier skipsCheck) {
-            return new Policy(skipsCheck, _ -> false, false);
+            return new Policy(skipsCheck, _ -> false, _ -> false, false);
         }
     }
 
@@ -48,14 +53,19 @@ final class UnmappedPrefixes {
         boolean independent = patchValues.stream().anyMatch(member -> !isCleared(member.getPatchValue()))
                 || Stream.concat(storedValues.stream(), patchValues.stream())
                         .filter(member -> member.isInSource() && !member.isInArray())
-                        .map(MergedMember::getStoredValue)
-                        .anyMatch(stored -> isLeaf(stored) || (isCleared(stored) && !policy.checksRepeatedClear()));
+                        .anyMatch(member -> isLeaf(member.getStoredValue())
+                                || (!policy.checksRepeatedClear() && readsAsCleared(member)));
         if (!independent) {
             streamPathKeys(longerKeys)
                     .map(Cursor::member)
                     .filter(member -> !member.isInPatch())
                     .forEach(member -> clearingKeysByMember.put(member, patchValue.name()));
         }
+    }
+
+    private boolean readsAsCleared(MergedMember member) {
+        return isCleared(member.getStoredValue())
+                || policy.hasOnlyHiddenElements().test(member);
     }
 
     /**

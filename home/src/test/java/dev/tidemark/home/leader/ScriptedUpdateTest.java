@@ -42,7 +42,7 @@ class ScriptedUpdateTest {
     @BeforeEach
     void createIndex() {
         home.createIndex(INDEX_NAME, """
-                {'mappings':{'_source':{'excludes':['cost','bids.limit','secret','home','margin']},'properties':{
+                {'mappings':{'_source':{'excludes':['cost','bids.limit','secret','home','margin','offer.limit','offer.terms.limit']},'properties':{
                   'views':{'type':'long'},'price':{'type':'float'},'state':{'type':'keyword'},'point':{'type':'geo_point'},
                   'stock':{'type':'byte','ignore_malformed':true},
                   'offer':{'type':'nested','properties':{'stock':{'type':'byte','ignore_malformed':true}}},
@@ -436,6 +436,40 @@ class ScriptedUpdateTest {
         assertThat(writeAs(Access.WRITE, createUpdate("a", "{'doc':{'bids':null}}"))
                         .getHttpStatus())
                 .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            []                      | 200
+            [{'limit':7}]           | 200
+            [[{'limit':7}],{}]      | 200
+            [{'state':1}]           | 400
+            [{'limit':7,'state':1}] | 400
+            """)
+    void judgesANullBesideALongerKeyByTheVisibleElements(String elements, int expectedStatus) {
+        home.write(createIndexWrite("a", "{'bids':" + elements + ",'bids.probe':1}"));
+
+        assertThat(writeAs(Access.WRITE, createUpdate("a", "{'doc':{'bids':null,'price':2}}"))
+                        .getHttpStatus())
+                .isEqualTo(expectedStatus);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'doc':{'offer.limit':0}}                    | 403
+            {'doc':{'offer.terms':{'limit':0}}}          | 403
+            {'script':'ctx._source[\\u0027offer.limit\\u0027] = 0'} | 403
+            {'doc':{'offer':{'limit':0}}}                | 200
+            {'doc':{'offer':{'terms.limit':0}}}          | 200
+            {'doc':{'offer.stock':0}}                    | 200
+            """)
+    void revealsNoHiddenMemberOfANestedFieldByADottedKey(String body, int expectedStatus) {
+        for (String members : List.of(",'terms':{}", ",'limit':7,'terms':{'limit':7}")) {
+            home.write(createIndexWrite("a", "{'offer':{'stock':1" + members + "}}"));
+
+            assertThat(writeAs(Access.WRITE, createUpdate("a", body)).getHttpStatus())
+                    .isEqualTo(expectedStatus);
+        }
     }
 
     @Test
