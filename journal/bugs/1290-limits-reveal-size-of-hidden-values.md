@@ -28,7 +28,7 @@ Each of its updates is split and matched against the patterns once more; not mea
 
 **What remains.** If an index operation or `admin` has stored over about a quarter of the limit (256 KiB by default) in hidden values and white space, padding still finds their length. An increment across zero shows whether a hidden integer field has a fraction.
 
-**Why no rule closes it** (this argument needs a second reader). Take two documents with the same visible fields: one without hidden values, and one that a hidden value fills to the limit. An update that adds a visible field must have one status for both. There are three ways:
+**Why no rule closes it** (a second reader has refuted this for the length; see below). Take two documents with the same visible fields: one without hidden values, and one that a hidden value fills to the limit. An update that adds a visible field must have one status for both. There are three ways:
 
 | rule | what it breaks |
 | --- | --- |
@@ -40,5 +40,15 @@ The third rule could give `load` and `admin` a higher limit. But what `admin` ma
 A refusal of every update of a document with large hidden values would reveal one bit instead of the length, but a `write` key could no longer mark such a listing as sold.
 
 For the fraction, `1` and `1.5` are both indexed as 1, and less 2 they are indexed as -1 and 0. Equal results need a wrong sum or the loss of the fraction, and a refusal reveals it as well. What is left is to refuse every increment of a hidden field, which ends hidden counters.
+
+**The second reader's verdict**, by reasoning; nothing was built.
+
+*For the length, the argument fails, and a fix is left to try.* It assumes that one limit on the total length decides what may be stored. The limit can have two parts instead: at most L bytes of hidden values from an index operation or `admin`, and at most L visible bytes.
+A restricted update already keeps the visible part within L/2, and adds at most L/4 at named paths, however often it runs. So from documents of at most L, such updates reach at most 1.75 L, and they need no check of the total. Both documents get 200.
+`load` must then accept those documents, and `admin` must be able to update them, but neither has to accept a *hidden* part above 1.25 L. So the "second document" does not return at the higher limit, and `load` stays bounded.
+The work is in the rest: the heap budgets must allow for 1.75 L, nodes of an earlier release must not get such a document, and a change of the filter moves bytes between the parts, so it must validate the stored documents.
+
+*For the fraction, the conclusion holds, but one option is missing.* The indexed value is public, so a refusal may depend on it. Refusing an increment whose indexed value reaches or crosses 0 from below, or crosses it from above, ends the example, and keeps counters that stay at or above 0.
+It does not close the leak: `-0.5` and `0` are both indexed as 0, and plus 1 as 0 and 1. Closing that refuses the first increment of every counter. Refusing fractions in new documents would not cover the stored ones.
 
 **Tests.** `ScriptedUpdateTest`: `hasOneStatusWhateverTheSizeOfAHiddenValue`, `judgesAnUpdateOfAHiddenFieldWithoutTheDocument` and `revealsNoHiddenKeyByRefusingANullAtItsPrefix`. `hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue` is expected to fail.
