@@ -1,3 +1,4 @@
+# These rules need a scrape_interval below their shortest "for", as in prometheus.yml.
 groups:
   - name: tidemark
     rules:
@@ -7,15 +8,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.instance }} cannot be scraped."
-      # A region whose service discovery has failed since Prometheus started has no series "up". Only its peers' traffic shows it.
+      # A region whose service discovery has failed since Prometheus started has no series "up". Only the other regions list it.
       - alert: TidemarkRegionNotScraped
         expr: >
           max by (region) (up{job="tidemark"}) == 0
           or absent(up{job="tidemark"})
           or (
-            sum by (region) (label_replace(
-              sum by (peer_region) (rate(tidemark_transport_sent_bytes_total{peer_region!="unknown"}[1m])),
-              "region", "$1", "peer_region", "(.*)")) > 0
+            max by (region) (label_replace(
+              max by (peer_region) (tidemark_cluster_region), "region", "$1", "peer_region", "(.*)"))
             unless on (region) up{job="tidemark"}
           )
         for: 30s

@@ -9,6 +9,7 @@ The names omit the prefix `tidemark_`.
 | Lag | `region_lag_seconds` | relays | The bound that reads report; `+Inf` if none is known. Take the minimum by `region`. It needs no path to home. |
 | | `region_watermark`, `relay_received_seq_no` | relays | The read point, and the end of the received log. |
 | | `replication_lag_seconds`, `replication_state` | the leader | `GET /_replication`, by `peer_region`. The series of the current `state` is 1. |
+| | `cluster_region` | all | 1 for each `peer_region` that the scraped gateway knows. |
 | | `home_write_hold` | log nodes | 1 on the leader of a restored home that [holds writes](../../docs/backup.md#the-write-hold). |
 | | `relay_connected`, `relay_wan_active`, `relay_gaps_total`, `relay_history_mismatch` | relays | Whether it has a source; whether it pulls the region's WAN copy; catch-ups past retention; a conflict with home. |
 | Traffic | `relay_wan_bytes_total` | relays | Received from other regions, by `lane`: `live` or `bulk`. |

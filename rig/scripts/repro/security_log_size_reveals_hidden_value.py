@@ -18,13 +18,13 @@ METRIC_PREFIX = 'tidemark_channel_log_bytes{role="relay"} '
 
 def read_log_size(reader: SecureClient) -> float:
     lines = reader.require_success("GET", "/metrics").splitlines()
-    return next(float(line.removeprefix(METRIC_PREFIX)) for line in lines if line.startswith(METRIC_PREFIX))
+    return sum(float(line.removeprefix(METRIC_PREFIX)) for line in lines if line.startswith(METRIC_PREFIX))
 
 
 def measure_record_size(writer: SecureClient, reader: SecureClient, document_id: str, note: list) -> float:
     previous_size = read_log_size(reader)
     writer.require_success("POST", f"/listings/_update/{document_id}?refresh=true", {"doc": {"note": note}})
-    return wait_until(lambda: read_log_size(reader) - previous_size, 5, 0.01)
+    return previous_size and wait_until(lambda: read_log_size(reader) - previous_size, 5, 0.01)
 
 
 def infer_digits(writer: SecureClient, reader: SecureClient, document_id: str) -> str:

@@ -79,11 +79,15 @@ final class StatusCommand implements Callable<Integer> {
                 region.path("parent").stringValueOpt().orElse("-"),
                 "%,d".formatted(region.path("watermark").asLong(0)),
                 LiveDisplay.formatLag(region.path("lag_ms")),
-                "%,.1f MB".formatted(region.at("/wan_bytes/live").asLong(0) / 1e6),
-                "%,.1f MB".formatted(region.at("/wan_bytes/bulk").asLong(0) / 1e6),
+                formatMegabytes(region.at("/wan_bytes/live")),
+                formatMegabytes(region.at("/wan_bytes/bulk")),
                 region.path("generations")
                         .propertyStream()
                         .map(entry -> entry.getKey() + "=" + entry.getValue())
                         .collect(Collectors.joining(" ")));
+    }
+
+    private static String formatMegabytes(JsonNode byteCount) {
+        return byteCount.isNumber() ? "%,.1f MB".formatted(byteCount.asLong() / 1e6) : "-";
     }
 }

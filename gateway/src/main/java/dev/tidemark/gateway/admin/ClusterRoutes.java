@@ -3,8 +3,10 @@ package dev.tidemark.gateway.admin;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.Json;
+import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.monitoring.ByteCountPolicy;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.protocol.home.GetReplicationRequest;
@@ -34,17 +36,19 @@ public final class ClusterRoutes {
     private final RoleContext context;
     private final HomeClient home;
     private final RegionReader reader;
+    private final ByteCountPolicy byteCounts;
 
-    public ClusterRoutes(RoleContext context, HomeClient home, RegionReader reader) {
+    public ClusterRoutes(RoleContext context, HomeClient home, RegionReader reader, ByteCountPolicy byteCounts) {
         this.context = context;
         this.home = home;
         this.reader = reader;
+        this.byteCounts = byteCounts;
     }
 
     public List<Route> listRoutes() {
         return List.of(
                 Route.of("GET|HEAD /", Access.READ, Set.of(), _ -> CompletableFuture.completedFuture(describeNode())),
-                Route.of("GET /_replication", Access.READ, Set.of(), _ -> getReplication()));
+                Route.of("GET /_replication", Access.READ, Set.of(), this::getReplication));
     }
 
     private RestResponse describeNode() {
@@ -67,10 +71,20 @@ public final class ClusterRoutes {
         return RestResponse.ofJson(200, body.put("tagline", "Tidemark: one search index, current in every region"));
     }
 
-    private CompletableFuture<RestResponse> getReplication() {
+    private CompletableFuture<RestResponse> getReplication(RestRequest request) {
+        CompletableFuture<Boolean> allowsByteCounts = byteCounts.allowsSharedCounts(request.authorizeRequest());
         return home.callLeader(Lane.CONTROL, new GetReplicationRequest(), true, REPLICATION_TIMEOUT)
-                .handle((status, failure) ->
-                        RestResponse.ofJson(200, failure == null ? formatLeaderView(status) : formatLocalView()));
+                .handle((status, failure) -> failure == null ? formatLeaderView(status) : formatLocalView())
+                .thenCombine(allowsByteCounts, (body, allowed) -> {
+                    if (!allowed) {
+                        body.get("regions").forEach(region -> clearWanBytes((ObjectNode) region));
+                    }
+                    return RestResponse.ofJson(200, body);
+                });
+    }
+
+    private static void clearWanBytes(ObjectNode region) {
+        region.putObject("wan_bytes").putNull("live").putNull("bulk");
     }
 
     private static ObjectNode formatLeaderView(ReplicationStatus status) {
@@ -96,7 +110,7 @@ public final class ClusterRoutes {
         reader.findRegionStatus().ifPresent(status -> {
             ObjectNode region = regions.putObject(status.region());
             putRegion(region, describeLocalRegion(status));
-            region.putObject("wan_bytes").putNull("live").putNull("bulk");
+            clearWanBytes(region);
         });
         return body;
     }

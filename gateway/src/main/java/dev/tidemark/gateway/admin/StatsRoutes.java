@@ -10,6 +10,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.monitoring.ByteCountPolicy;
 import dev.tidemark.gateway.region.IndexExpression;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.protocol.access.Access;
@@ -74,13 +75,14 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
         if (!METRICS.containsAll(metrics)) {
             throw ApiException.illegalArgument("expected metrics among " + METRICS + ", got [" + metric + "]");
         }
+        Access role = request.authorizeRequest();
         return fetchReplicas(request).thenApply(replicas -> {
             ObjectNode body = Json.MAPPER.createObjectNode();
             body.putObject("_shards")
                     .put("total", replicas.size())
                     .put("successful", sumStats(replicas, _ -> 1))
                     .put("failed", 0);
-            addSums(body.putObject("_all"), replicas, metrics);
+            addSums(body.putObject("_all"), replicas, metrics, role);
             ObjectNode indices = body.putObject("indices");
             replicas.stream()
                     .collect(
@@ -89,12 +91,18 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
                             indices.putObject(name)
                                     .put("uuid", group.getFirst().index().getUuid()),
                             group,
-                            metrics));
+                            metrics,
+                            role));
             return RestResponse.ofJson(200, body);
         });
     }
 
-    private static void addSums(ObjectNode parent, List<Replica> replicas, List<String> metrics) {
+    private static void addSums(ObjectNode parent, List<Replica> replicas, List<String> requestedMetrics, Access role) {
+        boolean allowsSize =
+                replicas.stream().allMatch(replica -> ByteCountPolicy.allowsIndexSize(role, replica.index()));
+        List<String> metrics = requestedMetrics.stream()
+                .filter(metric -> allowsSize || !metric.equals("store"))
+                .toList();
         parent.set(
                 "primaries",
                 renderSums(replicas.stream().filter(Replica::primary).toList()).retain(metrics));
@@ -127,6 +135,7 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
         if (unit != null && !BYTE_UNITS.contains(unit)) {
             throw ApiException.illegalArgument("[bytes] must be one of " + BYTE_UNITS + ", got [" + unit + "]");
         }
+        Access role = request.authorizeRequest();
         return fetchReplicas(request).thenApply(replicas -> {
             ArrayNode rows = Json.MAPPER.createArrayNode();
             for (Replica replica : replicas) {
@@ -138,7 +147,11 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
                         .put("prirep", replica.primary() ? "p" : "r")
                         .put("state", stats == null ? missingState : "STARTED")
                         .put("docs", stats == null ? null : Long.toString(stats.documentCount()))
-                        .put("store", stats == null ? null : formatBytes(stats.diskBytes(), unit))
+                        .put(
+                                "store",
+                                stats == null || !ByteCountPolicy.allowsIndexSize(role, replica.index())
+                                        ? null
+                                        : formatBytes(stats.diskBytes(), unit))
                         .put(
                                 "ip",
                                 context.getTopology()

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,9 +38,11 @@ public final class MonitoringRoutes {
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private final RoleContext context;
+    private final ByteCountPolicy byteCounts;
     private final Executor workers;
 
-    public MonitoringRoutes(RoleContext context, Executor workers) {
+    public MonitoringRoutes(RoleContext context, ByteCountPolicy byteCounts, Executor workers) {
+        this.byteCounts = byteCounts;
         this.context = context;
         this.workers = workers;
     }
@@ -58,8 +61,26 @@ public final class MonitoringRoutes {
         CompletableFuture<ScrapeResponse> metrics = nodeName == null
                 ? CompletableFuture.supplyAsync(() -> MetricsService.scrapeMetrics(context), workers)
                 : fetchMetrics(nodeName);
-        return metrics.thenApply(response ->
-                new RestResponse(200, METRICS_TYPE, response.text().getBytes(StandardCharsets.UTF_8), List.of()));
+        return metrics.thenCombineAsync(
+                byteCounts.allowsSharedCounts(request.authorizeRequest()),
+                (response, allowsByteCounts) -> {
+                    String text = allowsByteCounts ? response.text() : ByteCountPolicy.redactMetrics(response.text());
+                    return new RestResponse(
+                            200, METRICS_TYPE, (text + formatRegions()).getBytes(StandardCharsets.UTF_8), List.of());
+                },
+                workers);
+    }
+
+    /** Lets an alert name a region of which Prometheus has no target. */
+    private String formatRegions() {
+        return context.getTopology().nodes().stream()
+                .map(NodeSpec::region)
+                .distinct()
+                .map(region -> "tidemark_cluster_region{peer_region=\"" + region + "\"} 1\n")
+                .collect(Collectors.joining(
+                        "",
+                        "# HELP tidemark_cluster_region 1 for each region of the cluster\n# TYPE tidemark_cluster_region gauge\n",
+                        ""));
     }
 
     private CompletableFuture<ScrapeResponse> fetchMetrics(String nodeName) {

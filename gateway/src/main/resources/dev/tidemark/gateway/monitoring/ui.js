@@ -119,6 +119,7 @@ function computeRate(getCounter) {
 
 /** @param {string} region @param {'live'|'bulk'} lane @returns {string} */
 function formatLaneRate(region, lane) {
+  if (samples.at(-1)?.replication.regions[region]?.wan_bytes[lane] === null) return `${lane} unknown`;
   const bitRate = 8 * computeRate((replication) => replication.regions[region]?.wan_bytes[lane]);
   return `${lane} ${bitRate < 1e6 ? `${Math.round(bitRate / 1e3)} kbit/s` : `${(bitRate / 1e6).toFixed(1)} Mbit/s`}`;
 }
