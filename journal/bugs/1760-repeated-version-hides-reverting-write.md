@@ -1,4 +1,4 @@
-# 1760. `load` drops an `external_gte` put of the old home that gave a field its earlier value (open)
+# 1760. `load` drops an `external_gte` put of the old home that gave a field its earlier value
 
 **Found by** an independent model, by reading. A model tester and the developer each reproduced it on real processes.
 
@@ -6,13 +6,16 @@
 
 **Cause.** [1600](1600-load-drops-reverting-write.md) takes a `_version` that is one above the base's for a single write. A put that repeats its version does not raise `_version`, so any number of them fit in. With version 10 twice, the row even equals the base.
 
-**Partial fix.** A row that differs from the base under the base's `_version` has had such puts, so `load` names each field that only home has changed.
+**The first fix was partial.** It covered only a row that differs from the base under the base's `_version`. It missed three rows: one at the next version, one after an unversioned write that followed the puts, and one that equals the base. `load` skipped the last before the merge, because an export also has the rows that `recover` has already loaded.
 
-**Open** for a row at the next `_version`, and for one that equals the base. Such a row is the same as that of a single put, or of none.
+**Fix.** `_version` proves a single write only if neither the base's last write nor the row's had an external version (`RowMerge.admitsRepeatedVersion`). Otherwise `load` names each field that only home has changed, and merges the others. A row of a log node now has its `_seq_no`, and a versioned row counts as the base only if that does not exceed the base's position. A row without one, as of a region or an earlier file, takes its export's watermark, which can only name more.
+
+**Cost.** `load` names harmless rows too. If the old home has sold a listing whose last write had a version, which includes a row of a plain `load`, the sale is merged beside home's counter, but `load` names the counter and exits with 1. Documents that only one home has written are not named. A row grows by its `_seq_no`.
 
 | option | why not |
 | --- | --- |
-| Name each field that only home has changed whenever the base or the row has `last_write` | Every merge of a versioned sale beside a counter would exit with 1, and it misses the row that equals the base. |
-| Export the position of each row's last two writes | It is exact, and left to try. The export reads only the log node's store, which lacks the earlier one, so it must read that node's channel log too. |
+| Name each versioned row that equals the base, without positions | It names every listing that a feed wrote between the backup and the cut, and that home has changed since. |
+| Export the position of the last put, and trust a row with only attribute updates | Home stores a put that changes only attributes as such an update. |
+| Export the position of each row's last two writes | Not tried. It would name fewer rows, but the export must then read the node's channel log too, and a truncated log still needs this rule. |
 
-**Tests.** `DocumentHistoryTest.namesAFieldThatPutsWithTheVersionOfTheBaseMayHaveChangedBack`. `namesAFieldThatARepeatedVersionMayHaveChangedBack` and `operator_load_drops_repeated_version` are expected to fail.
+**Tests.** `DocumentHistoryTest.namesAFieldThatARepeatedVersionMayHaveChangedBack` and `namesAFieldThatARepeatedFirstExternalVersionMayHaveChangedBack`, `LogNodeExportTest.namesAVersionedRowThatEqualsTheBaseUnlessTheRecoveryHasLoadedIt`, and `operator_load_drops_repeated_version`.

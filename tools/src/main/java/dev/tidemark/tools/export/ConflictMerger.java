@@ -89,14 +89,14 @@ public final class ConflictMerger {
         List<Item> remaining = new ArrayList<>();
         for (Item row : rowsById.values()) {
             DocumentRecord state = basesById.get(row.id());
-            if (RowMerge.isContainedInBase(state, row.toRecord()) && base.getSeqNo() == base.getForkSeqNo()) {
+            if (RowMerge.isContainedInBase(state, base.convertRow(row)) && base.getSeqNo() == base.getForkSeqNo()) {
                 outdatedCount.increment();
             } else {
                 remaining.add(row);
                 historiesById.put(
                         row.id(),
                         new DocumentHistory(
-                                row.toRecord(), state, base.getSeqNo(), base.getForkSeqNo(), deletesAreFinal));
+                                base.convertRow(row), state, base.getSeqNo(), base.getForkSeqNo(), deletesAreFinal));
             }
         }
         HomeLogReader log = new HomeLogReader(gateway, indexId, base.getSeqNo());
@@ -155,7 +155,7 @@ public final class ConflictMerger {
                     lacksBase = true;
                 }
                 rejectRow(row, merge.conflict());
-            } else if (RowMerge.isSameState(row.toRecord(), stored)) {
+            } else if (RowMerge.isSameState(base.convertRow(row), stored)) {
                 mergedCount.increment();
             } else {
                 outdatedCount.increment();

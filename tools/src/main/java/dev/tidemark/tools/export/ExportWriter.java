@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.VersionedDeletes;
+import dev.tidemark.tools.load.DocumentReader;
 import dev.tidemark.tools.load.ExportChecksum;
 import java.io.IOException;
 import java.io.Writer;
@@ -42,6 +43,11 @@ final class ExportWriter {
         }
         if (!external.isImpliedBy(record.version())) {
             row.put(ExternalVersion.FIELD_NAME, external.formatText());
+        }
+        if (header.fromLogNode()) {
+            // Only the position distinguishes a row that the recovery has loaded from a later put with the same version
+            // and source.
+            row.put(DocumentReader.METADATA_SEQ_NO_FIELD, record.seqNo());
         }
         if (record instanceof DocumentRecord.Put put) {
             row.putRawValue("_source", new RawValue(new String(put.source(), UTF_8)));

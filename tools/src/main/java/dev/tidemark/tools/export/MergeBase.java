@@ -35,6 +35,8 @@ final class MergeBase {
     private final @Nullable BackupContents backup;
     private final long indexId;
     private final @Nullable Path exportFile;
+    private final long exportWatermark;
+    private final long laterWatermark;
     private final long seqNo;
     private final long forkSeqNo;
 
@@ -70,6 +72,9 @@ final class MergeBase {
         exportFile = exportDirectory == null
                 ? null
                 : findExportFile(exportDirectory, later, sharedSeqNo, earlier.getExportSeqNo());
+        exportWatermark =
+                exportFile == null ? 0 : readHeader(exportFile).orElseThrow().watermark();
+        laterWatermark = later.watermark();
         seqNo = exportDirectory == null ? Math.min(Math.max(backupSeqNo, indexId), forkSeqNo) : forkSeqNo;
     }
 
@@ -81,6 +86,11 @@ final class MergeBase {
     /** Returns the position of home's history after which it has writes of its own. */
     long getForkSeqNo() {
         return forkSeqNo;
+    }
+
+    /** Returns the state in {@code row} of the later export. Its position, as those of {@link #readDocuments}, is in the lost history. */
+    DocumentRecord convertRow(DocumentUpload.Item row) {
+        return row.toRecord(laterWatermark);
     }
 
     /** {@code exportSeqNo} is the position through which home has loaded exports, or 0 if it does not know. */
@@ -142,7 +152,7 @@ final class MergeBase {
             for (Document row = readRow(reader); row != null; row = readRow(reader)) {
                 if (ids.contains(row.id())) {
                     recordsById.put(
-                            row.id(), DocumentUpload.Item.fromDocument(row).toRecord());
+                            row.id(), DocumentUpload.Item.fromDocument(row).toRecord(exportWatermark));
                 }
             }
         }

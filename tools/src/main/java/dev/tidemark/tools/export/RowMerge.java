@@ -52,16 +52,26 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
 
     /** Returns whether the versions leave no room for a delete between two states. One with an equal external version keeps {@code _version}. */
     static boolean isNextWrite(DocumentRecord earlier, DocumentRecord later) {
-        ExternalVersion external = earlier.externalVersion();
         return later.version() - earlier.version() == 1
-                && ((external.origin() != Origin.LAST_WRITE && !external.isInexactPut(earlier.version()))
-                        || later.externalVersion().equals(new ExternalVersion(external.value(), Origin.EARLIER_PUT)));
+                && (!admitsRepeatedVersion(earlier)
+                        || later.externalVersion()
+                                .equals(new ExternalVersion(
+                                        earlier.externalVersion().value(), Origin.EARLIER_PUT)));
+    }
+
+    /** Returns whether any number of {@code external_gte} writes can follow {@code state} without raising its {@code _version}. */
+    private static boolean admitsRepeatedVersion(DocumentRecord state) {
+        ExternalVersion external = state.externalVersion();
+        return external.origin() == Origin.LAST_WRITE || external.isInexactPut(state.version());
     }
 
     /** Returns whether the recovery has already loaded {@code row}, or a later one. */
     static boolean isContainedInBase(@Nullable DocumentRecord base, DocumentRecord row) {
-        return base != null
-                && (row.version() < base.version() || (row.version() == base.version() && isSameState(base, row)));
+        if (base == null || row.version() != base.version()) {
+            return base != null && row.version() < base.version();
+        }
+        boolean mayBeRepeatedPut = base instanceof Put && admitsRepeatedVersion(base) && row.seqNo() > base.seqNo();
+        return !mayBeRepeatedPut && isSameState(base, row);
     }
 
     /** Without a base nothing can be merged. {@code home} is complete only if it is certain that no load has written {@code current}. */
@@ -105,8 +115,9 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
         }
         Optional.ofNullable(describeEqualNumbers(fields, row, current, home)).ifPresent(conflicts::add);
         // The row has no history, so only a single write proves that it has not changed a field back.
-        // A changed row with the base's version has had any number of external_gte puts.
-        if (row.version() - base.version() != 1 && !fields.getHomeOnlyPaths().isEmpty()) {
+        boolean isSingleWrite =
+                row.version() - base.version() == 1 && !admitsRepeatedVersion(base) && !admitsRepeatedVersion(row);
+        if (!isSingleWrite && !fields.getHomeOnlyPaths().isEmpty()) {
             conflicts.add("has other values of " + fields.getHomeOnlyPaths()
                     + " at home, which the row's writes may have changed and changed back");
         }

@@ -21,6 +21,7 @@ public final class DocumentReader {
     private static final String METADATA_SOURCE_FIELD = "_source";
 
     private static final String METADATA_INDEX_FIELD = "_index";
+    public static final String METADATA_SEQ_NO_FIELD = "_seq_no";
 
     /** The keys with an underscore that an export, or a hit or document of a search engine, has. */
     private static final Set<String> RESERVED_FIELDS = Set.of(
@@ -31,7 +32,7 @@ public final class DocumentReader {
             ExternalVersion.FIELD_NAME,
             "_type",
             "_score",
-            "_seq_no",
+            METADATA_SEQ_NO_FIELD,
             "_primary_term",
             "_routing",
             "_ignored",
@@ -45,12 +46,17 @@ public final class DocumentReader {
 
     static final Set<String> METADATA_FIELDS = Set.of(METADATA_ID_FIELD, METADATA_VERSION_FIELD);
 
-    /** {@code version} and {@code externalVersion} are null if the row has none. {@code source} is a null node for a delete. */
+    /**
+     * {@code version} and {@code externalVersion} are null if the row has none. {@code source} is a null node for a delete.
+     *
+     * @param seqNo the position of an exported row's last write, or 0 if the row has none
+     */
     public record Document(
             long lineNumber,
             String id,
             @Nullable Long version,
             @Nullable String externalVersion,
+            long seqNo,
             JsonNode source) {}
 
     private final InputFile file;
@@ -231,9 +237,13 @@ public final class DocumentReader {
             String externalVersion = source.hasNonNull(ExternalVersion.FIELD_NAME)
                     ? source.get(ExternalVersion.FIELD_NAME).asString("")
                     : null;
-            return new Document(row.lineNumber(), getId(source), getVersion(source), externalVersion, exportedSource);
+            long seqNo = file.findExportHeader().isPresent() && source.has(METADATA_SEQ_NO_FIELD)
+                    ? Long.parseLong(source.get(METADATA_SEQ_NO_FIELD).asString(""))
+                    : 0;
+            return new Document(
+                    row.lineNumber(), getId(source), getVersion(source), externalVersion, seqNo, exportedSource);
         }
-        Document document = new Document(row.lineNumber(), getId(source), getVersion(source), null, source);
+        Document document = new Document(row.lineNumber(), getId(source), getVersion(source), null, 0, source);
         if (idCheck != null) {
             idCheck.checkId(document.id());
         }

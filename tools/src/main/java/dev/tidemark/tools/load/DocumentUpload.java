@@ -70,6 +70,7 @@ public final class DocumentUpload {
             String id,
             @Nullable Long version,
             @Nullable String externalVersion,
+            long seqNo,
             byte[] source) {
         public static Item fromDocument(Document document) {
             return new Item(
@@ -77,23 +78,25 @@ public final class DocumentUpload {
                     document.id(),
                     document.version(),
                     document.externalVersion(),
+                    document.seqNo(),
                     document.source().isNull() ? new byte[0] : Json.MAPPER.writeValueAsBytes(document.source()));
         }
 
-        /** Returns the state that a row of an export describes, without a position or an index. */
-        public DocumentRecord toRecord() {
+        /** Returns the state that a row of an export describes, without an index. Its position is {@code watermark} if the row has none. */
+        public DocumentRecord toRecord(long watermark) {
+            long rowSeqNo = seqNo == 0 ? watermark : seqNo;
             long rowVersion = Objects.requireNonNullElse(version, INITIAL_VERSION);
             ExternalVersion external = externalVersion == null
                     ? ExternalVersion.ofLastWrite(rowVersion)
                     : ExternalVersion.parseText(externalVersion);
             return source.length == 0
-                    ? new DocumentRecord.Delete(0, 0, id, rowVersion, external)
-                    : new DocumentRecord.Put(0, 0, id, rowVersion, external, source);
+                    ? new DocumentRecord.Delete(rowSeqNo, 0, id, rowVersion, external)
+                    : new DocumentRecord.Put(rowSeqNo, 0, id, rowVersion, external, source);
         }
 
         /** Returns whether it is a tombstone of release 0.3.0, which cluster version 0.3 stores alike without {@code externalVersion}. */
         boolean isLegacyDelete() {
-            ExternalVersion external = toRecord().externalVersion();
+            ExternalVersion external = toRecord(0).externalVersion();
             return source.length == 0
                     && external.origin() == ExternalVersion.Origin.EARLIER_DELETE
                     && Objects.equals(version, external.value());
@@ -101,13 +104,13 @@ public final class DocumentUpload {
 
         /** The same for a live document of that release. */
         boolean isLegacyPut() {
-            DocumentRecord record = toRecord();
+            DocumentRecord record = toRecord(0);
             return record instanceof DocumentRecord.Put
                     && record.externalVersion().isInexactPut(record.version());
         }
 
         Item toUnversionedDelete() {
-            return new Item(lineNumber, id, null, null, new byte[0]);
+            return new Item(lineNumber, id, null, null, seqNo, new byte[0]);
         }
     }
 

@@ -35,7 +35,7 @@ class ConflictMergerTest {
     private static final long INDEX_ID = 1;
     private static final long FORK_SEQ_NO = 100;
     private static final Item SOLD_ROW =
-            new Item(2, "a", 2L, ExternalVersion.NONE.formatText(), encodeSource("{'status':'sold','views':0}"));
+            new Item(2, "a", 2L, ExternalVersion.NONE.formatText(), 0, encodeSource("{'status':'sold','views':0}"));
 
     private final RestClient client = new RestClient(1, Credentials.NONE);
     private final List<Put> log = new CopyOnWriteArrayList<>(
@@ -106,7 +106,7 @@ class ConflictMergerTest {
     @Test
     void namesTheRemainingConflictOfAPartialMerge() throws IOException {
         appendWrite("{'status':'open','views':1}");
-        var row = new Item(2, "a", 2L, SOLD_ROW.externalVersion(), encodeSource("{'status':'sold','views':5}"));
+        var row = new Item(2, "a", 2L, SOLD_ROW.externalVersion(), 0, encodeSource("{'status':'sold','views':5}"));
 
         assertThat(mergeRow(row)).isEqualTo(new Totals(0, 0, 0, 1));
         assertThat(getStoredSource()).isEqualTo("{'status':'sold','views':1}");

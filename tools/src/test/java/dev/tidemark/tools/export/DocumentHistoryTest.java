@@ -2,7 +2,6 @@ package dev.tidemark.tools.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.record.AttributePatch;
 import dev.tidemark.core.record.DocumentRecord;
@@ -12,6 +11,8 @@ import dev.tidemark.core.record.DocumentRecord.Update;
 import dev.tidemark.core.record.ExternalVersion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The position of each record at home is {@code FORK_SEQ_NO} plus its version, unless a test sets another. */
 class DocumentHistoryTest {
@@ -19,6 +20,8 @@ class DocumentHistoryTest {
     private static final Put BASE = createPut(10, 1, "{'status':'open','views':0}");
     private static final Put SOLD = createPut(2, "{'status':'sold','views':0}");
     private static final Put VIEWED = createPut(2, "{'status':'open','views':1}");
+    private static final Put VERSIONED_BASE =
+            new Put(10, 1, "a", 10, createPut(10, "{'price':10,'title':'a'}").source());
 
     @Test
     void keepsAFieldThatHomeHasChangedBackBesideAnotherChange() {
@@ -165,28 +168,37 @@ class DocumentHistoryTest {
 
     @Test
     void namesAFieldThatPutsWithTheVersionOfTheBaseMayHaveChangedBack() {
-        RowMerge merge = mergeVersionedRow(10, "{'price':10,'title':'b'}");
+        RowMerge merge = mergeVersionedRow(new Put(
+                11, 1, "a", 10, createPut(10, "{'price':10,'title':'b'}").source()));
 
         assertThat(decodeSource(merge.write())).isEqualTo("{'price':20,'title':'b'}");
         assertThat(merge.conflict()).contains("[price]", "changed back");
     }
 
-    /** An expected failure: each row may end two puts with its version, the first of which had another price. Once it passes, keep only the inner assertion. */
-    @Test
-    void namesAFieldThatARepeatedVersionMayHaveChangedBack() {
-        for (long version : List.of(10L, 11L)) {
-            RowMerge merge = mergeVersionedRow(version, "{'price':10,'title':'a'}");
+    /** Each row may follow a put with its external version and another price. */
+    @ParameterizedTest
+    @CsvSource({"10, 10:last_write", "11, 11:last_write", "11, 10:earlier_put"})
+    void namesAFieldThatARepeatedVersionMayHaveChangedBack(long version, String externalVersion) {
+        Put row = new Put(11, 1, "a", version, ExternalVersion.parseText(externalVersion), VERSIONED_BASE.source());
 
-            assertThatThrownBy(() -> assertThat(merge.conflict()).contains("[price]"))
-                    .isInstanceOf(AssertionError.class);
-        }
+        assertThat(mergeVersionedRow(row).conflict()).contains("[price]", "changed back");
+    }
+
+    @Test
+    void ignoresAVersionedRowAtThePositionOfTheBase() {
+        assertThat(mergeVersionedRow(VERSIONED_BASE)).isEqualTo(RowMerge.NONE);
+    }
+
+    @Test
+    void namesAFieldThatARepeatedFirstExternalVersionMayHaveChangedBack() {
+        RowMerge merge = mergeRow(new Put(11, 1, "a", 2, SOLD.source()), VIEWED);
+
+        assertThat(decodeSource(merge.write())).isEqualTo("{'status':'sold','views':1}");
+        assertThat(merge.conflict()).contains("[views]", "changed back");
     }
 
     /** The base has the external version 10, and home has changed its price from 10 to 20 without a version. */
-    private static RowMerge mergeVersionedRow(long version, String source) {
-        Put base = new Put(
-                10, 1, "a", 10, createPut(10, "{'price':10,'title':'a'}").source());
-        Put row = new Put(0, 1, "a", version, createPut(version, source).source());
+    private static RowMerge mergeVersionedRow(Put row) {
         Put stored = new Put(
                 FORK_SEQ_NO + 11,
                 1,
@@ -194,7 +206,7 @@ class DocumentHistoryTest {
                 11,
                 ExternalVersion.parseText("10:earlier_put"),
                 createPut(11, "{'price':20,'title':'a'}").source());
-        return replayWrites(new DocumentHistory(row, base, FORK_SEQ_NO, FORK_SEQ_NO, true), stored);
+        return replayWrites(new DocumentHistory(row, VERSIONED_BASE, FORK_SEQ_NO, FORK_SEQ_NO, true), stored);
     }
 
     @Test

@@ -33,13 +33,18 @@ import dev.tidemark.protocol.history.WritePage;
 import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.load.DocumentReader;
 import dev.tidemark.tools.load.DocumentUpload.Item;
 import dev.tidemark.tools.load.ExportChecksum;
+import dev.tidemark.tools.load.InputFile;
+import dev.tidemark.tools.load.InputOptions;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +62,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Exports the store of a fenced log node, and loads it through a stub of a gateway whose home was restored from a backup. */
 class LogNodeExportTest {
@@ -195,7 +201,7 @@ class LogNodeExportTest {
         homeDocument = VIEWED;
         ConflictMerger merger = createMerger(target, directory);
 
-        merger.addRow(new Item(2, SOLD.id(), BASE.version() + 2, ExternalVersion.NONE.formatText(), SOLD.source()));
+        merger.addRow(new Item(2, SOLD.id(), BASE.version() + 2, ExternalVersion.NONE.formatText(), 0, SOLD.source()));
         merger.flushRows();
 
         assertThat(target.areDeletesFinal()).isTrue();
@@ -289,6 +295,41 @@ class LogNodeExportTest {
         assertThat(writtenLines).as("%s", rejectionReasons).contains(MERGED_SOURCE);
     }
 
+    /** The recovery has loaded an export through seq_no 8. A {@code rowSeqNo} of 0 stands for a file without positions. */
+    @ParameterizedTest
+    @CsvSource({"7, false", "8, false", "9, true", "0, true"})
+    void namesAVersionedRowThatEqualsTheBaseUnlessTheRecoveryHasLoadedIt(
+            long rowSeqNo, boolean expectsRejection, @TempDir Path directory) throws IOException {
+        ObjectNode regionHeader =
+                ((ObjectNode) readHeader(CATALOG)).put("fromLogNode", false).put("watermark", 8);
+        try (Writer output = Files.newBufferedWriter(directory.resolve("items.ndjson"))) {
+            var writer = new ExportWriter(output, Json.MAPPER.treeToValue(regionHeader, ExportHeader.class), CATALOG);
+            writer.writeRecord(new Put(7, INDEX_ID, BASE.id(), 2, BASE.source()));
+            writer.writeTrailer();
+        }
+        homeDocument = new Put(
+                HOME_SEQ_NO, INDEX_ID, BASE.id(), 3, ExternalVersion.parseText("2:earlier_put"), VIEWED.source());
+        homeLog = WritePage.fromRecords(HOLD_END_SEQ_NO, HOME_SEQ_NO, List.of(homeDocument));
+        ConflictMerger merger = beginLoad(directory);
+
+        merger.addRow(new Item(2, BASE.id(), 2L, null, rowSeqNo, BASE.source()));
+        merger.flushRows();
+
+        assertThat(writtenLines).isEmpty();
+        assertThat(rejectionReasons).hasSize(expectsRejection ? 1 : 0).allMatch(reason -> reason.contains("[views]"));
+    }
+
+    @Test
+    void readsThePositionOfAnExportedRow(@TempDir Path directory) throws IOException {
+        Path path = Files.writeString(directory.resolve("late.ndjson"), exportIndex(CATALOG));
+
+        try (InputFile file = new InputFile(path, new InputOptions(), _ -> {})) {
+            var document = Objects.requireNonNull(new DocumentReader(file, List.of(), _ -> {}).readDocument(_ -> {}));
+
+            assertThat(Item.fromDocument(document).seqNo()).isEqualTo(SOLD.seqNo());
+        }
+    }
+
     private String exportIndex(Catalog fencedCatalog) throws IOException {
         var store = new SingleDocumentStore(FENCED_SEQ_NO, fencedCatalog, SOLD);
         StringWriter output = new StringWriter();
@@ -320,7 +361,7 @@ class LogNodeExportTest {
 
     private static void mergeSoldRow(ConflictMerger merger) throws IOException {
         merger.addRow(
-                new Item(2, SOLD.id(), SOLD.version(), SOLD.externalVersion().formatText(), SOLD.source()));
+                new Item(2, SOLD.id(), SOLD.version(), SOLD.externalVersion().formatText(), 0, SOLD.source()));
         merger.flushRows();
     }
 
