@@ -698,6 +698,8 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1801](1801-dropped-voters-serve-lost-history.md) | fixed | wrong | Two relays that joined after the backup never learn of the re-seed, and keep serving the lost history. | RelayReplacementTest |
 | [1802](1802-reseed-below-gateway-position.md) | fixed | stall | A re-seed stays below a position above home's clock that only a gateway or an index node has served. | RegionEvidenceTest |
 | [1803](1803-power-loss-stops-stale-reads.md) | open | stall | The cost of the fix of 860: after a power loss, a connected region answers 503 until it has caught up. | RelayReplacementTest |
+| [1820](1820-load-advice-omits-rows-above-header.md) | fixed | loss | Caused by the fix of 1722: the error's advice omits the rows above a second header. | DocumentReaderTest |
+| [1821](1821-load-rejects-own-get-response.md) | fixed | promise | Caused by the fix of 1791: `load` rejects a saved response of `GET _doc`. | DocumentReaderTest |
 
 ## Limits for which no fix is known
 

@@ -136,12 +136,15 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
     void savesADistantUpdateWhileItsDocumentIsIncremented() {
         oneWayDelay = Duration.ofMillis(125);
         home.simulation.runFor(Duration.ofSeconds(3));
-        var response = sendWrites(false, Writes.createUpdate("a", "{'doc':{'state':'sold'}}"));
+        long startNanos = home.clientContext.loop().getNanoTime();
+        var responseTime = sendWrites(false, Writes.createUpdate("a", "{'doc':{'state':'sold'}}"))
+                .thenApply(_ -> Duration.ofNanos(home.clientContext.loop().getNanoTime() - startNanos));
 
         // The update takes a round trip and two renewals, and the counter waits for the second of those.
-        incrementDocument(20, Duration.ofMillis(400));
+        List<Duration> latencies = incrementDocument(20, Duration.ofMillis(350));
 
-        assertThat(response).isDone();
+        assertThat(responseTime).isCompletedWithValueMatching(duration -> duration.toMillis() <= 900);
+        assertThat(latencies).filteredOn(latency -> latency.toMillis() > 50).hasSizeLessThanOrEqualTo(7);
         assertThat(home.getLastSource()).isEqualTo("{'views':20,'state':'sold'}");
     }
 
@@ -168,8 +171,8 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         assertThat(home.getLastSource()).contains("'views':400");
     }
 
-    /** Sends an increment at home every 50 ms, and asserts that each takes at most {@code maxLatency}. */
-    private void incrementDocument(int roundCount, Duration maxLatency) {
+    /** Sends an increment at home every 50 ms, and asserts that each takes at most {@code maxLatency}. Returns their latencies. */
+    private List<Duration> incrementDocument(int roundCount, Duration maxLatency) {
         List<CompletableFuture<Duration>> latencies = new ArrayList<>();
         for (int round = 0; round < roundCount; round++) {
             long startNanos = home.clientContext.loop().getNanoTime();
@@ -177,8 +180,9 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
                     .thenApply(_ -> Duration.ofNanos(home.clientContext.loop().getNanoTime() - startNanos)));
             home.simulation.runFor(Duration.ofMillis(50));
         }
-        assertThat(latencies)
-                .allSatisfy(latency -> assertThat(home.awaitResponse(latency)).isLessThanOrEqualTo(maxLatency));
+        List<Duration> durations = latencies.stream().map(home::awaitResponse).toList();
+        assertThat(durations).allSatisfy(latency -> assertThat(latency).isLessThanOrEqualTo(maxLatency));
+        return durations;
     }
 
     @Test

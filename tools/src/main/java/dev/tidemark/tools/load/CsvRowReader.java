@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +82,10 @@ final class CsvRowReader implements RowReader {
         if (cells == null) {
             return null;
         }
-        if (isReorderedHeader(cells)) {
-            throw new IOException("line " + lineNumber + ": the header is repeated in another order, " + cells
-                    + "; load the rows from this line on from a file of their own");
+        if (isOtherHeader(cells)) {
+            throw new IOException(
+                    "line " + lineNumber + ": the header is repeated in another order or with other names, " + cells
+                            + "; the rows above may not be saved, so split the file at this line, and load both parts");
         }
         if (isTotalsRow(cells)) {
             return new Row.Rejected(lineNumber, "expected a document, got a row of totals: " + cells);
@@ -117,13 +117,15 @@ final class CsvRowReader implements RowReader {
         return new Row.Parsed(lineNumber, fields);
     }
 
-    /** Ignores case. The rows below such a header would be read with the wrong columns. */
-    private boolean isReorderedHeader(List<String> cells) {
-        return cells.size() == headerCells.size()
-                && cells.stream().allMatch(cell -> containsIgnoringCase(headerCells, cell))
-                && headerCells.stream().allMatch(name -> containsIgnoringCase(cells, name))
-                && IntStream.range(0, cells.size())
-                        .anyMatch(index -> !cells.get(index).equalsIgnoreCase(headerCells.get(index)));
+    /** Returns whether most cells are distinct names of the header, ignoring case, and none is a number or a date. */
+    private boolean isOtherHeader(List<String> cells) {
+        long nameCount = headerCells.stream()
+                .filter(name -> !name.isEmpty() && containsIgnoringCase(cells, name))
+                .count();
+        long filledCount = cells.stream().filter(cell -> !cell.isEmpty()).count();
+        return nameCount >= 2
+                && 2 * nameCount > filledCount
+                && cells.stream().noneMatch(DelimitedSample::isNumberOrDate);
     }
 
     private static boolean containsIgnoringCase(List<String> cells, String text) {

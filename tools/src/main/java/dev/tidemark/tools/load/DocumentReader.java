@@ -30,6 +30,7 @@ public final class DocumentReader {
             METADATA_SOURCE_FIELD,
             METADATA_INDEX_FIELD,
             ExternalVersion.FIELD_NAME,
+            "_replication",
             "_type",
             "_score",
             METADATA_SEQ_NO_FIELD,

@@ -250,6 +250,30 @@ class DocumentReaderTest {
                 .hasMessageContainingAll("line 3", "another order");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"id,stock,price", "id,stock,cost", "ID,Price,Stock"})
+    void advisesLoadingBothPartsOfAFileWithAnotherHeader(String header) {
+        assertThatThrownBy(() -> readAll("id,price,stock\n1,50,3\n" + header + "\n2,4,70\n"))
+                .hasMessageContainingAll("line 3", "load both parts");
+    }
+
+    @Test
+    void readsRowsInWhichFewCellsAreColumnNames() throws IOException {
+        assertThat(readAll("id,name,type,label\n1,name,type,label\nb,type,type,x\nc,name,type,x\n"))
+                .hasSize(3);
+    }
+
+    @Test
+    void acceptsTheResponseOfAReadById() throws IOException {
+        String sampledRows = "{\"id\":1,\"title\":\"coat\"}\n".repeat(10_000);
+
+        readAll(
+                sampledRows
+                        + "{\"_index\":\"items\",\"_id\":\"7\",\"found\":true,\"_source\":{\"title\":\"hat\"},\"_replication\":{}}");
+
+        assertThat(ids).endsWith("7");
+    }
+
     @Test
     void reportsAStrayQuoteInsteadOfChoosingAnotherDelimiter() {
         assertThatThrownBy(() -> readAll("id;title;price\n1;\"Tiffany\" lamp;1,00\n" + "2;Lamp;2,00 net\n".repeat(9)))
