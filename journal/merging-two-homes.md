@@ -17,7 +17,7 @@
 | Both changed a field, and the values differ. | The other fields are merged, and this one is named. |
 | They changed one field to the same number. | Named, because two increments look like this. Home answers such a row as a no-op, so the no-op's position counts too. It is no conflict if home has the row's external version or a later one, and only versioned writes changed it at home. |
 | Only home's value of a field differs from the base, and the row's version is two or more above the base's, or the last write of either had an external version. | The other fields are merged, and this one is named: the row has no history, so the old home may have changed it and changed it back ([1600](bugs/1600-load-drops-reverting-write.md), [1760](bugs/1760-repeated-version-hides-reverting-write.md)). |
-| They have different new external versions. | Named, and nothing is merged: a versioned put supersedes the other's fields, and a versioned update does not. If the sources are equal and home's version is higher, only the equal numbers are named. |
+| They have different new external versions. A changed row may have repeated that of a versioned base ([1830](bugs/1830-unversioned-write-hides-repeated-version.md)). | Named, and nothing is merged: a versioned put supersedes the other's fields, and a versioned update does not. If the sources are equal and home's version is higher, only the equal numbers are named. |
 | Home has deleted it and created it again, or with `allow_recreate` the row's versions leave room for that. | Named ([1342](bugs/1342-load-merges-into-relisted-id.md)). |
 | Both created the id. | Named. Of equal sources, only the numbers are. |
 | One is a delete. | The delete wins without `allow_recreate`. Otherwise it is named. |

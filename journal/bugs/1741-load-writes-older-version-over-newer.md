@@ -6,7 +6,7 @@
 
 **Cause.** `RowMerge` took a side for versioned only if its external version exceeded the base's.
 
-**Fix.** A side is also versioned if its last write had a version, and its source differs from the base's. The row is then named, in either direction. An unversioned write after such a put hides it, so the row is merged as an unversioned one. Since [1760](1760-repeated-version-hides-reverting-write.md), `load` then names the fields that only home has changed.
+**Fix.** A side is also versioned if its last write had a version, and its source differs from the base's. The row is then named, in either direction. An unversioned write after such a put still hid it ([1830](1830-unversioned-write-hides-repeated-version.md)).
 
 **Cost.** None.
 

@@ -2,6 +2,7 @@ package dev.tidemark.tools.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.mapping.GeoPoint;
 import dev.tidemark.tools.LiteralJson;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -76,8 +77,8 @@ final class FieldMerge {
             } else if (homeChanges.stream()
                     .anyMatch(other -> overlapsPath(name, other) && !Objects.equals(row.get(other), home.get(other)))) {
                 conflictingPaths.add(prefix + name);
-            } else if (mergesByMember(rowValue) && homeValue instanceof ObjectNode homeObject) {
-                mergeMembers(prefix + name + ".", baseValue, rowValue, homeObject);
+            } else if (mergesByMember(rowValue) && mergesByMember(homeValue)) {
+                mergeMembers(prefix + name + ".", baseValue, rowValue, (ObjectNode) homeValue);
             } else if (!homeChanges.contains(name) && !containsPath(homePaths, prefix + name)) {
                 mergedPaths.add(prefix + name);
                 if (rowValue.isMissingNode()) {
@@ -93,7 +94,10 @@ final class FieldMerge {
 
     /** One coordinate from each side would be a point that neither has confirmed. */
     private static boolean mergesByMember(JsonNode value) {
-        return value.isObject() && !(value.size() == 2 && value.has("lat") && value.has("lon"));
+        return value.isObject()
+                && GeoPoint.OBJECT_NOTATIONS.stream()
+                        .noneMatch(names ->
+                                names.size() == value.size() && names.stream().allMatch(value::has));
     }
 
     /** Also holds if {@code paths} has an object around {@code path}, or a member of it. */

@@ -97,7 +97,10 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
     private static RowMerge mergePuts(Put base, Put row, Put current, HomeChanges home, boolean mayBeRecreated) {
         long rowExternal = row.externalVersion().value();
         long currentExternal = current.externalVersion().value();
-        boolean bothAreVersioned = hasVersionedChange(base, row) && hasVersionedChange(base, current);
+        // An unversioned write hides the puts with the external version of the base that have preceded it.
+        boolean mayHaveRepeatedPut = admitsRepeatedVersion(base) && !hasSameSource(base, row);
+        boolean bothAreVersioned =
+                (mayHaveRepeatedPut || hasVersionedChange(base, row)) && hasVersionedChange(base, current);
         FieldMerge fields = new FieldMerge(base.source(), row.source(), current.source(), home.paths());
         // The later write may have replaced the whole source or only some fields, and no state tells which.
         if (bothAreVersioned && rowExternal != currentExternal) {

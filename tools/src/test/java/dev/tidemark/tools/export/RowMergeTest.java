@@ -39,6 +39,9 @@ class RowMergeTest {
             {'p':{'lat':1,'lon':1}} | {'p':{'lat':2,'lon':1}} | {'p':{'lat':1,'lon':3}} |       | other values of [p]
             {'p':{'lat':1,'lon':1}} | {'p':{'lat':2,'lon':1}} | {'p':{'lat':2,'lon':1}} |       |
             {'p':{'lat':1,'lon':1}} | {'p':{'lat':2,'lon':1}} | {'p':{'lat':1,'lon':1},'b':1} | {'p':{'lat':2,'lon':1},'b':1} |
+            {}                  | {'p':{'type':'Point','coordinates':[1,2]}} | {'p':{'lat':1,'lon':3}} | | other values of [p]
+            {}                  | {'p':{'geohash':'u0'}} | {'p':{'type':'Point','coordinates':[1,2]}} | | other values of [p]
+            {}                  | {'p':{'a':1}}       | {'p':{'lat':1,'lon':3}} |                       | other values of [p]
             {'n':0}             | {'n':1}             | {'n':1}             |                           | same numbers in [n]
             {'o':{'n':0}}       | {'o':{'n':1}}       | {'o':{'n':1}}       |                           | same numbers in [o.n]
             """)
@@ -97,6 +100,17 @@ class RowMergeTest {
                 .isEqualTo(new RowMerge(null, "has the external version 10 in this row, and 12 at home"));
         assertThat(RowMerge.mergeRow(base, later, repeated, NO_CHANGES, true))
                 .isEqualTo(new RowMerge(null, "has the external version 12 in this row, and 10 at home"));
+    }
+
+    @Test
+    void doesNotMixARepeatedVersionBeforeAnUnversionedWriteWithALaterVersion() {
+        Put base = createVersionedPut(10, "{'price':10,'views':0}");
+        Put row = new Put(
+                111, 1, "a", 11, ExternalVersion.parseText("10:earlier_put"), encodeSource("{'price':15,'views':1}"));
+        Put later = createVersionedPut(12, "{'price':10,'views':0}");
+
+        assertThat(RowMerge.mergeRow(base, row, later, NO_CHANGES, true))
+                .isEqualTo(new RowMerge(null, "has the external version 10 in this row, and 12 at home"));
     }
 
     @Test
