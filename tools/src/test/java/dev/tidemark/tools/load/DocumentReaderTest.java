@@ -267,9 +267,8 @@ class DocumentReaderTest {
     void acceptsTheResponseOfAReadById() throws IOException {
         String sampledRows = "{\"id\":1,\"title\":\"coat\"}\n".repeat(10_000);
 
-        readAll(
-                sampledRows
-                        + "{\"_index\":\"items\",\"_id\":\"7\",\"found\":true,\"_source\":{\"title\":\"hat\"},\"_replication\":{}}");
+        readAll(sampledRows
+                + "{\"_index\":\"items\",\"id\":7,\"found\":true,\"_source\":{\"title\":\"hat\"},\"_replication\":{}}");
 
         assertThat(ids).endsWith("7");
     }
