@@ -683,15 +683,16 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1702](1702-assignment-erases-other-spelling.md) | fixed | loss | A script erases a value that is stored under another spelling of its field's parent. | ScriptedUpdateTest |
 | [1703](1703-many-paths-stall-writes.md) | fixed | stall | Updates with many long paths, in an index that hides fields, stall the writes of every index. | ScriptedUpdateTest |
 | [1704](1704-absence-reported-beyond-max-lag.md) | fixed | promise | A 404 is answered with a lag above `max_lag`. | MaxLagReadTest |
-| [1720](1720-log-size-reveals-hidden-value.md) | open | leak | A `write` key and a `read` key read a hidden value from the compressed size of the log. | `security_log_size_reveals_hidden_value` |
-| [1721](1721-updates-reveal-hidden-members.md) | open | leak | Some updates still tell a `write` key whether a hidden member exists. | `security_null_reveals_hidden_elements` |
+| [1720](1720-log-size-reveals-hidden-value.md) | fixed | leak | A `write` key and a `read` key read a hidden value from the compressed size of the log. | ByteCountsIT, `security_log_size_reveals_hidden_value` |
+| [1721](1721-updates-reveal-hidden-members.md) | open | leak | Some updates still tell a `write` key whether a hidden member exists. Remaining: an assignment below a parent that `includes` omits, `noop`, the type of a change, and an empty parent in the result. | `security_null_reveals_hidden_elements`; fixed part: ScriptedUpdateTest |
 | [1722](1722-load-swaps-columns-after-reordered-header.md) | fixed | wrong | `load` saves swapped columns after a repeated header in another order. | DocumentReaderTest |
+| [1723](1723-no-leader-alert-at-default-interval.md) | fixed | promise | "Every write fails" fires beside a leader at Prometheus's default `scrape_interval`. | MonitoringIT, `monitoring_no_leader_alert_at_default_interval` |
 | [1724](1724-bulk-helper-times-out-beside-searches.md) | open | promise | While searches queue, the default bulks of the Node.js helper outlast its timeout, and the job fails. | `clients_bulk_helper_times_out_beside_searches` † |
 | [1740](1740-load-drops-versioned-increment.md) | fixed | loss | `load` silently drops an increment that a feed sent with an external version. | DocumentHistoryTest |
 | [1741](1741-load-writes-older-version-over-newer.md) | fixed | loss | `load` writes an `external_gte` put with the base's version over home's put of a higher version. | RowMergeTest |
 | [1742](1742-load-drops-higher-version-of-equal-source.md) | fixed | loss | `load` drops the higher external version of an id that both homes created with equal sources. | RowMergeTest |
 | [1743](1743-load-mixes-geo-points.md) | fixed | wrong | `load` merges two geo points into one that neither home confirmed. | RowMergeTest |
-| [1760](1760-repeated-version-hides-reverting-write.md) | open | loss | `load` silently drops an `external_gte` put of the old home that repeats a version and gives a field its earlier value. | DocumentHistoryTest, `operator_load_drops_repeated_version`; fixed part: DocumentHistoryTest |
+| [1760](1760-repeated-version-hides-reverting-write.md) | fixed | loss | `load` silently drops an `external_gte` put of the old home that repeats a version and gives a field its earlier value. | DocumentHistoryTest, LogNodeExportTest, `operator_load_drops_repeated_version` |
 | [1791](1791-load-drops-fields-that-resemble-metadata.md) | fixed | loss | `load` drops a field beside `_source` that is named `fields` or has a leading underscore. | DocumentReaderTest |
 | [1792](1792-upgrade-turns-replacement-minutes-into-months.md) | fixed | stall | Caused by the fix of 1002: a stored `placement.replace_after: 5M` becomes 155 days at the upgrade. | MonthUnitTest, GatewayRoleTest |
 | [1800](1800-lost-catalog-reverts-reseeded-topology.md) | fixed | wrong | After a re-seed that restores two replaced voting relays, a node keeps the lost topology, and its gateway answers 503 or serves the lost history. | `operator_gateway_added_after_backup`† |
@@ -700,6 +701,8 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1803](1803-power-loss-stops-stale-reads.md) | open | stall | The cost of the fix of 860: after a power loss, a connected region answers 503 until it has caught up. | RelayReplacementTest |
 | [1820](1820-load-advice-omits-rows-above-header.md) | fixed | loss | Caused by the fix of 1722: the error's advice omits the rows above a second header. | DocumentReaderTest |
 | [1821](1821-load-rejects-own-get-response.md) | fixed | promise | Caused by the fix of 1791: `load` rejects a saved response of `GET _doc`. | DocumentReaderTest |
+| [1830](1830-unversioned-write-hides-repeated-version.md) | fixed | loss | After an unversioned update, `load` writes the old home's `external_gte` put of version 10 over home's version 12. | RowMergeTest |
+| [1831](1831-load-mixes-geo-point-notations.md) | fixed | wrong | `load` merges two notations of a geo point into a malformed object. | RowMergeTest |
 
 ## Limits for which no fix is known
 
