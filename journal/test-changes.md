@@ -1099,3 +1099,40 @@ The changes after `876471e9`. An independent model reader judged each, by readin
 | `WriteRulesTest` | An equal index operation expects 409 again (1554). | As strict |
 
 Of 19 defects that a reader planted in the merge, its unit tests caught 10. They missed, among others, an unconditional write of a merged row, a 409 that is not retried, and an ignored gap in the log.
+
+## Reservations, revocations, and a connected region's wait
+
+The changes after `1f4bd8bd`. Independent model testers judged each, mostly by reading.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `WriteLeaseTest.savesADistantUpdateWhileItsDocumentIsIncremented` | The update has 900 ms instead of 800. Seven of 20 increments may take 350 ms instead of 50. | **Weaker.** The old test was not wrong: this is the cost of the fix of 1010. The limits are those that the reader derived from its measurement. |
+| `WriteLeaseTest.limitsTheReservationsOfAGatewayOnASlowRoute` | New | Loose: it allows 2,100 ms and measures 824, so it does not test the limit of 2 s. |
+| The other cases of `WriteLeaseTest`, `write_resend.pml` | Expected failures assert their fix, and the contended delete is back. | Stricter |
+| `RelayReplacementTest.resumesAtTheLastPointAfterAPowerLossWithOneEmptyDisk` | Its connected case forces the recovery. | **Weaker.** The old test was not wrong, and stays as the expected failure of 1803. |
+| `unproven_merge.pml` | A connected region has no excuse for a falling watermark, and need not answer. | Stricter for safety, **weaker** for availability. It equates a connection with successful probes, so it cannot show 1840. |
+| `RestoredRevocationTest` | A region's report now revokes the names before any command. | **Weaker in coverage:** its tests of `resume-writes` and `reseed` would pass without those commands' merge. |
+| `ScriptedUpdateTest` | Three rows expect another error text, with the same status and source. | As strict |
+| `DocumentHistoryTest.namesAnEqualIncrementBeforeDifferentExternalVersions` | It had demanded bug 1740. | Stricter |
+| `CatalogRecoveryTest`, `TopologyGossipTest`, `write_hold.pml`, `operator_restore_omits_newer_region`, `readpoint_old_and_empty_relay_disks` | Expected failures assert their fix, or cases were added. | Stricter |
+| `ServedHistoryTest` | It selects gateways by their build. | As strict. Only a script covers the handshake. |
+| `ConflictMergerTest` | New | It catches the three defects that are named above, planted again. The reader's other six were not recorded. |
+| `WriteChecker`, `Convergence`, `BatchJobSimulationTest` | The simulation checks again that no write gets 400, and that each move of home ends. A job's start has a lag limit. | Only assertions were added. |
+
+## A second reading of the tests that 0.4.0 had eased
+
+An independent model read these, and ran nothing.
+
+| test | verdict |
+| --- | --- |
+| `clients_migration_copy_into_used_index.py` | **As strict.** The script deletes the index only if the guide says so, and the guide's sentence gained "and purge" in `91066bc8`. So the script skipped a documented step, and failed falsely. It now matches that sentence and purges. Its assertions, documents and timing are unchanged, and it still fails if the guide loses the step. It does not check the purge's result beyond the status, or show a repeated copy without a purge. |
+| `BatchJobSimulationTest` | **As strict: it has never changed.** Its limit is the idle lag plus 150 ms, and its seed is fixed, so the small margin is no flakiness. |
+| `LogFaultSequenceTest`, `AuditIT`, `DelayedDeliveryIT`, `operator_dead_relays_with_lagging_survivor.py` | **As strict:** unchanged since 0.4.0. The causes of their single failures remain unproven. |
+| `operator_gateway_added_after_backup.py` | **As strict for the new write hold.** It keeps its final check, which now follows `resume-writes`, and gains two checks during the hold. Its failures were bug 1800. |
+| `operator_export_after_lost_majority.py` | **Still weaker than the documented order,** because it runs `resume-writes` before the load. `ExportTargetTest` guards 467. Several scripts now run `recover`, so `BackupIT` is no longer the only test of a load during the hold. |
+| The simulated test of 246 | **Justified.** A replica that is nearly stopped is that bug's trigger. The first workload showed the open part of 84, and no simulated test keeps it. |
+| `CpuSchedulerTest`, since 0.4.0 | **Stricter:** three new cases. They do not cover the two untested branches. |
+| `RegionReadTest`, since 0.4.0 | **As strict.** One case was added, and removed because it passed without its fix. |
+
+The earlier verdicts stand for the others, of which these are unchanged since 0.4.0 and **were not restored**: `RestoredHomeTest`, `SlowLinkTest`, `SharedLinkTest`, `RebuildRecoveryTest`, `VectorRebuildIT`, `VectorSearchTest`, `CutoverIT` and `ShardEquivalenceTest`.
+`FlowControlTest`, `CutoverChecker` and the `read_point` model were judged above, and not read again. No check demands that an increment is saved.

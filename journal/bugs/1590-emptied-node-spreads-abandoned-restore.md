@@ -21,3 +21,5 @@ Its cost: after an abandoned `--replace-topology`, a node that was not behind ke
 
 **Still open.** By reading, a node of 0.4.0 ignores `holdsWrites`, and takes the whole snapshot. It then sends it without that flag, so the old home cannot tell it from a finished restore. `ADOPTS_HELD` in the model is the expected failure.
 Left to try: a restored node sends no held snapshot to a peer of 0.4.0. That peer would then not learn the restored log nodes, so its region could not report during the hold, which is worse.
+
+**Second reading,** by an independent model tester: a fix is left to try. Release 0.4.0 takes only the log nodes from a conflicting snapshot, and the gossip has the peer's build. So a held restore could offer such a peer a conflicting history. Empty nodes of 0.4.0 would remain.

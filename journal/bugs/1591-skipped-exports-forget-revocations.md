@@ -21,3 +21,5 @@ A variant of it with `restore --skip-exports` and two removed members showed a w
 
 **Still open.** A region that is cut off during the re-seed reports nothing, so names that only it knows are forgotten. `RestoredRevocationTest.repeatsTheRevocationsOfARegionThatMissedTheReseed` is the expected failure.
 Left to try: a relay keeps the revoked names of a superseded catalog on its disk, and reports them until home confirms them. The members that a restore may need are [923](923-removed-node-keeps-access.md).
+
+**Second reading,** by an independent model tester: a cheaper partial fix is to keep `removedNodes` in the report of a superseded link, and to merge those too. It would widen [1850](1850-lagging-region-revokes-added-member.md) unless reports also have the admissions.

@@ -14,3 +14,5 @@ The second input was not repeated on real processes.
 **Cost.** In such an index, such a patch is never a `noop` or an attribute update, and its null keeps an unmapped longer key instead of getting 400 ([288](288-update-keeps-other-spelling.md#unmapped-paths)).
 
 **Tests.** `ScriptedUpdateTest.omitsTheMatchingOfPathsThatFarExceedTheirRequest` and `defersTheMatchingOfManyStoredPaths`.
+
+**A test of the fix,** by an independent model tester, was inconclusive. The script failed once, with 11.4 s against 5, at a load average near 280. Three repeats of its workload took 1.3 to 3.6 s.

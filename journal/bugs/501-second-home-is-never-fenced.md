@@ -64,3 +64,5 @@ On real processes, the old home elected a leader without the fix, and none with 
 A region that has not heard of its removal, or runs 0.4.0, still counts. So does one that has heard only of a topology in which home was the single region.
 
 The threshold counts the regions of the old disk. So one stale region still suffices if the disks are from before the cluster grew to four regions. And `REQUIRED_REGION_COUNT=2` holds in the model by construction: the evidence for that fix is `pollsTwoOfThreeRegionsAfterTheTimeout`.
+
+**A reading of that change,** by an independent model tester, upheld the argument for nodes that reach nobody current. On real processes, with a removed region running, disks from before the move elected no leader. Left to try: a removal snapshot with a single region ends the poll at once, without the 5 s in which a current region could answer.

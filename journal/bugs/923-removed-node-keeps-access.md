@@ -43,3 +43,5 @@ Home's log nodes also accept every such name between the restore and a region's 
   runs on a relay. Each node would have to announce its own to the leader, which cannot tell it from the removed node's announcement, so the operator must supply them. The transport and Raft would have to check them, and a renewal to replace them.
 
 The reader also found that `recover` prints one list for revoked and unrevoked members, and omits a node that was drained in the backup. The manual no longer says that it names those with access.
+
+**A later reading,** by an independent model tester, upheld the argument only where the removed names are needed for a majority. Left to try: revoke a removed region's voting relays when the hold ends; exempt one of two removed voters if the third is alive; and revoke a working log node if the others form a majority.
