@@ -4,7 +4,8 @@
  * Relays 0 and 1 have published the point 1, which relay 2 lacks. Each relay then keeps running, and so is complete, or restarts without an
  * acknowledgement marker on its own disk, an old one or an empty one. An index node may remember the point, and so may a gateway that
  * kept running. Home's leader may remember a report from before or after it, or none. The region may be cut off, be stopped by a write
- * hold, or catch up with home before or after the timeout. Home's position is always a correct floor.
+ * hold, or catch up with home before or after the timeout. Home's position is always a correct floor. A region is cut off only if it
+ * receives neither replies nor records. The removal of a region stops its log as a write hold does, so `held` stands for both.
  *
  * Checked: the region resumes below the point only in a case of LIMIT. After the loss of at most one disk it resumes without a catch-up
  * if it is cut off or stopped by a write hold.

@@ -462,6 +462,7 @@ public final class ReadPointService implements RelayObserver {
             return;
         }
         sendProbe();
+        register.getUnprovenMerge().observeLogEnd(linkStatus.get().receivedSeqNo(), !historyMismatch && !pointHeld);
         // On full disks an exchange may end only after retention has freed space.
         store.raiseHints(getPublishedTick(), computeMinRetainedSeqNo());
         // The exchange of a candidate also renews the point and its lag.
@@ -486,7 +487,9 @@ public final class ReadPointService implements RelayObserver {
         maybeFetchReseededVotingSet();
         homeReachable = !mismatch;
         register.getUnprovenMerge()
-                .addHomeReply(position.reportedPointSeqNos().getOrDefault(region, 0L), !mismatch && !pointHeld);
+                .addHomeReply(
+                        position.reportedPointSeqNos().getOrDefault(region, 0L),
+                        !mismatch && !pointHeld && !position.excludesRegion(region));
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());
             // A log that ends before home's epoch can still continue in a history that home has lost, whose points

@@ -25,6 +25,7 @@ final class UnprovenMerge {
     private final Map<Address, Long> servedSeqNosByNode = new HashMap<>();
     private @Nullable Long reportedSeqNo;
     private @Nullable Long mergedSeqNo;
+    private long logEndSeqNo;
     private long deadlineNanos;
     private boolean forced;
 
@@ -41,7 +42,7 @@ final class UnprovenMerge {
         servedSeqNosByNode.putIfAbsent(witness, seqNo);
     }
 
-    /** The operator asserts that this relay's disk is current, so a reply of home no longer restarts the timeout. */
+    /** The operator asserts that this relay's disk is current, so neither a reply of home nor a new record restarts the timeout. */
     void applyOverride() {
         forced = true;
     }
@@ -57,6 +58,14 @@ final class UnprovenMerge {
         if (canReachHomePosition && !forced) {
             restartTimeout();
         }
+    }
+
+    /** A catch-up can fill the link's queue until every probe times out, so an increase of {@code receivedSeqNo} counts like a reply. */
+    void observeLogEnd(long receivedSeqNo, boolean canReachHomePosition) {
+        if (receivedSeqNo > logEndSeqNo && canReachHomePosition && !forced) {
+            restartTimeout();
+        }
+        logEndSeqNo = receivedSeqNo;
     }
 
     /** Returns the result of the merge once the timeout has ended, unless a later point is known. */

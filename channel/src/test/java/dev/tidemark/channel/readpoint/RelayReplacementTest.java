@@ -6,6 +6,7 @@ import static dev.tidemark.channel.readpoint.SimulatedRegion.LEAF_RELAYS;
 import static dev.tidemark.channel.readpoint.SimulatedRegion.RELAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.RecoveryOverride;
@@ -215,6 +216,38 @@ class RelayReplacementTest {
         region.connected = true;
         INDEX_NODES.forEach(region::startIndexNode);
         assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForTheCatchUpWhileRecordsArriveAndEveryProbeFails(boolean areBothOld) {
+        restartWithOldHolder(areBothOld);
+        region.answersProbes = false;
+        assertThat(countReadsWhileLogGrows()).isZero();
+
+        region.answersProbes = true;
+        INDEX_NODES.forEach(region::startIndexNode);
+        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    @Test
+    void resumesAfterAPowerLossOnceTheLogOfACutOffRegionStopsGrowing() {
+        restartAfterPowerLoss();
+        region.connected = false;
+        assertThat(countReadsWhileLogGrows()).isZero();
+
+        assertThat(countReads(UnprovenMerge.TIMEOUT)).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    @Test
+    void resumesAfterAPowerLossInARemovedRegionWhoseProbesHomeAnswers() {
+        restartAfterPowerLoss();
+        region.homeRegions = List.of("us");
+
+        assertThat(countReads(UnprovenMerge.TIMEOUT.plusSeconds(3))).isPositive();
         assertThat(violations).isEmpty();
     }
 
@@ -523,6 +556,27 @@ class RelayReplacementTest {
         long countBefore = readCount;
         region.simulation.runFor(duration);
         return readCount - countBefore;
+    }
+
+    /** Advances the end of each relay's log every 5 s, for 40 s. */
+    private long countReadsWhileLogGrows() {
+        long count = 0;
+        for (long receivedSeqNo = 1; receivedSeqNo <= 8; receivedSeqNo++) {
+            LinkStatus link = new LinkStatus(null, null, List.of(), receivedSeqNo, 0, 0, 0, false);
+            RELAYS.forEach(relay -> region.linksByRelay.put(relay, link));
+            count += countReads(Duration.ofSeconds(5));
+        }
+        return count;
+    }
+
+    /** Restarts the relays on intact disks, without markers. The stalled replicas never reach home's position. */
+    private void restartAfterPowerLoss() {
+        startRegion(3);
+        region.stalledIndexNodes.addAll(INDEX_NODES);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        RELAYS.forEach(relay -> region.network.getProcess(relay).kill());
+        region.simulation.runFor(Duration.ofSeconds(2));
+        RELAYS.forEach(relay -> restartRelay(relay, disks.get(relay), Settings.DEFAULTS));
     }
 
     private long countReadsAfterRestart(String... relays) {

@@ -82,6 +82,7 @@ final class SimulatedRegion {
     boolean answersProbes = true;
     boolean admitsRelays = true;
     History homeHistory = new History(List.of(new History.Epoch(7, 1)));
+    List<String> homeRegions = List.of("us", REGION);
     History.Epoch replicaEpoch;
     private long receivedTickNumber = 1;
 
@@ -257,7 +258,7 @@ final class SimulatedRegion {
                             version -> new VotingSet(version, getVotingSet().voters(), null));
                 } else if (connected && answersProbes && request instanceof CommitProbe) {
                     CommitPosition position = new CommitPosition(
-                            getCommittedTick().seqNo(), homeHistory, Map.copyOf(reportedPointSeqNos));
+                            getCommittedTick().seqNo(), homeHistory, Map.copyOf(reportedPointSeqNos), homeRegions);
                     context.loop()
                             .schedule(
                                     Duration.ofMillis(120),

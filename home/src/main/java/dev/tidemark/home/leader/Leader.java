@@ -172,7 +172,10 @@ final class Leader {
     /** Nothing after the appended position can be committed yet, and the barrier proves that for other leaders too. */
     CompletableFuture<CommitPosition> probeCommitPosition() {
         CommitPosition position = new CommitPosition(
-                proposer.getAppendedSeqNo(), proposer.getCatalog().history(), regions.getReportedPointSeqNos());
+                proposer.getAppendedSeqNo(),
+                proposer.getCatalog().history(),
+                regions.getReportedPointSeqNos(),
+                proposer.getCatalog().topology().listRegions());
         return proposer.awaitCommit(probeBarrierInterval).thenApply(_ -> position);
     }
 
