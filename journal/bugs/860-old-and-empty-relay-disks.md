@@ -13,7 +13,7 @@ The fault model excludes two such disks at once. But `recovery.md` and `backup.m
 | what the relay learns | its floor |
 | --- | --- |
 | An index node or a [running gateway](297-old-relay-disk-vouches-for-rollback.md#a-gateway-that-keeps-running) has served, or home's leader was last told, a later point than the merge | Home's position, however long that takes |
-| Home answers, and [holds no writes](1341-restarted-region-refuses-reads-during-hold.md) | Home's position |
+| Home answers or [its records arrive](1840-slow-link-counts-as-cut.md), and it [holds no writes](1341-restarted-region-refuses-reads-during-hold.md) and [has not removed the region](1841-removed-region-never-answers-after-power-loss.md) | Home's position |
 | Neither for 15 s, or the relay was started with `--force-recovery` on a disk that is not empty | The merge |
 
 Each report says whether its relay has recovered, so that a relay on an old disk cannot vouch for itself. Only the first evidence of each source counts: a later one may name a point that the two peers have published since.
@@ -49,7 +49,7 @@ In execution 1, relay A dies, the region is cut off at point S and loses power, 
 destroyed or returns to S too, while the region is cut off. All disks and messages of the region are equal afterwards. Execution 1 must be answered: the brief says that a region which is behind still answers, and I5 that it does so after a
 power loss. So execution 2 is answered, at S. Any record of the later point is either in the region, and rolled back, or outside, and unreachable.
 
-The same holds while home has no leader, has another history, or holds writes and has no report of the later point. The region cannot reach home's position then, and must still answer.
+The same holds while home has no leader, has another history, or has no report of the later point and holds writes or has removed the region. The region cannot reach home's position then, and must still answer.
 
 `RelayReplacementTest.decreasesInACutOffRegionIfBothHoldersHaveLostThePoint`, `NO_LIMIT` in the model, and the script without options are the expected failures.
 

@@ -165,6 +165,15 @@ class HomeRoleTest {
     }
 
     @Test
+    void listsItsRegionsInTheReplyToAProbe() throws Exception {
+        assertEveryStoreCurrent();
+        CommitPosition position = callLeader(new CommitProbe(), true);
+
+        assertThat(position.excludesRegion(topology.homeRegion())).isFalse();
+        assertThat(position.excludesRegion("removed")).isTrue();
+    }
+
+    @Test
     void suspectsARollbackOnALeaderThatHasNotRestartedWithTheMajority() throws Exception {
         assertEveryStoreCurrent();
         long previousSeqNo = callLeader(new CommitProbe(), true).seqNo();
