@@ -12,3 +12,7 @@ The received WAN bytes would be a finer signal, but only one relay counts them, 
 **Cost.** After a power loss, a cut-off relay counts its 15 s from the last record that it copies from a peer or another region. A region whose log grows while no probe succeeds answers 503 until one does, or until the log stops.
 
 **Tests.** `RelayReplacementTest.waitsForTheCatchUpWhileRecordsArriveAndEveryProbeFails` and `resumesAfterAPowerLossOnceTheLogOfACutOffRegionStopsGrowing` fail without the fix.
+
+On real processes, all three relays restarted on intact disks without markers, 2,000 documents behind at 500 kbit/s, in one run per build. Without the fix, the region answered before its catch-up.
+With it, the region showed no old document for 40 s and then the delete, and one relay logged home's position only after 48 s.
+The tester's script with old disks failed its setup twice on overloaded cores: about 40 s passed between the kill of a relay and its restart in the cut-off region, which exceeds the 30 s of a marker.
