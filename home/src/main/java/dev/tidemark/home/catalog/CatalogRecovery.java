@@ -7,7 +7,9 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.MergedChanges;
 import dev.tidemark.core.catalog.WriteHold;
+import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.StrictWaiver;
@@ -24,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -153,9 +156,36 @@ public final class CatalogRecovery {
      * @param workingLogNodes a majority of the Raft group that is active now, or none if that is unknown
      */
     public Catalog repeatRevocations(Catalog merged, List<String> workingLogNodes) {
+        Map<String, Long> lostSeqNosByNode = new TreeMap<>();
+        survivor.topology().removedNodes().forEach(name -> lostSeqNosByNode.put(name, survivor.seqNo()));
         // A member that was removed before the backup is one that an operator has chosen.
-        return new RevocationMerge(editor, survivor.topology().removedNodes(), survivor.seqNo())
+        return new RevocationMerge(editor, lostSeqNosByNode)
                 .revokeNodes(merged, name -> !base.topology().isRemoved(name), workingLogNodes);
+    }
+
+    /**
+     * Returns {@code merged}, in which the members that the lost history has added again have access. Each admission keeps its position
+     * in that history, so that only a later revocation overrides it.
+     *
+     * @param hasAccess whether a name is known to have access at the end of the lost history, which may be after the survivor
+     */
+    public Catalog repeatAdmissions(Catalog merged, Predicate<String> hasAccess) {
+        Topology topology = merged.topology();
+        for (NodeSpec node : merged.topology().nodes()) {
+            String name = node.name();
+            long seqNo = survivor.topology().getAdmissionSeqNo(name);
+            if (seqNo > topology.getAdmissionSeqNo(name)
+                    && seqNo < editor.seqNo()
+                    // No revocation would override a position that counts as an admission by the restored home.
+                    && !RevocationMerge.followsRestore(editor, seqNo)
+                    && !survivor.topology().isRemoved(name)
+                    && hasAccess.test(name)) {
+                topology = topology.grantAccess(List.of(name)).recordAdmissions(List.of(name), seqNo);
+            }
+        }
+        return topology.equals(merged.topology())
+                ? merged
+                : merged.withSeqNo(editor.seqNo()).withTopology(topology);
     }
 
     private boolean canCopyIndex(long id) {

@@ -1,19 +1,20 @@
 package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
  * Adds the revocations of a lost history to the catalog that {@code editor} proposes next.
  *
- * @param removedNodes the names that the lost history has revoked
- * @param lostSeqNo a position through which the source of {@code removedNodes} has that history
+ * @param lostSeqNosByNode for each name that the lost history has revoked, the last known position at which it was revoked
  */
-public record RevocationMerge(CatalogEditor editor, List<String> removedNodes, long lostSeqNo) {
+public record RevocationMerge(CatalogEditor editor, Map<String, Long> lostSeqNosByNode) {
     /**
      * Returns {@code next} with each name revoked that is no member of it, and each member that matches {@code memberFilter}, unless home
      * has added it again or may need it.
@@ -22,7 +23,7 @@ public record RevocationMerge(CatalogEditor editor, List<String> removedNodes, l
      */
     public Catalog revokeNodes(Catalog next, Predicate<String> memberFilter, List<String> workingLogNodes) {
         Topology topology = next.topology();
-        Topology merged = topology.addRemovedNodes(removedNodes.stream()
+        Topology merged = topology.addRemovedNodes(lostSeqNosByNode.keySet().stream()
                 .filter(name -> topology.findNode(name)
                         .map(node ->
                                 memberFilter.test(name) && !isAddedAgain(name) && !mayNeedMember(node, workingLogNodes))
@@ -34,15 +35,23 @@ public record RevocationMerge(CatalogEditor editor, List<String> removedNodes, l
     /** The lost history has revoked only an admission that it contains. With a late clock, only the restore's epoch shows that. */
     private boolean isAddedAgain(String name) {
         long admissionSeqNo = editor.catalog().topology().getAdmissionSeqNo(name);
-        long restoreSeqNo = editor.catalog().history().findPossibleRestoreSeqNo(editor.seqNo());
-        return admissionSeqNo > lostSeqNo || (restoreSeqNo > 0 && admissionSeqNo >= restoreSeqNo);
+        return admissionSeqNo > lostSeqNosByNode.getOrDefault(name, 0L) || followsRestore(editor, admissionSeqNo);
+    }
+
+    /** Returns whether home may have used {@code seqNo} since its last restore. The restore's own catalog precedes the resume position. */
+    static boolean followsRestore(CatalogEditor editor, long seqNo) {
+        History history = editor.catalog().history();
+        long restoreSeqNo = history.findPossibleRestoreSeqNo(editor.seqNo());
+        boolean isUnused = seqNo > restoreSeqNo + 1
+                && seqNo < Math.min(history.resumeSeqNo(), restoreSeqNo - 1 + History.SKIPPED_SEQ_NO_COUNT);
+        return restoreSeqNo > 0 && seqNo >= restoreSeqNo && !isUnused;
     }
 
     /** The restore may run on any of its log nodes, and a region needs any two of its voting relays. */
     private boolean mayNeedMember(NodeSpec node, List<String> workingLogNodes) {
         Topology topology = editor.catalog().topology();
         List<String> removedVoters = topology.listVotingRelays(node.region()).stream()
-                .filter(name -> topology.isRemoved(name) || (removedNodes.contains(name) && !isAddedAgain(name)))
+                .filter(name -> topology.isRemoved(name) || (lostSeqNosByNode.containsKey(name) && !isAddedAgain(name)))
                 .toList();
         boolean mayServeLog = topology.servesAs(node, Role.LOG)
                 && (workingLogNodes.isEmpty() || workingLogNodes.contains(node.name()));

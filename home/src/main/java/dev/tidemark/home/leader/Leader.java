@@ -240,7 +240,11 @@ final class Leader {
             case RecoverCatalogRequest(var transition) ->
                 completedFuture(editor -> {
                     CatalogRecovery recovery = new CatalogRecovery(editor, transition);
-                    return recovery.repeatRevocations(recovery.mergeCatalogs(), membership.listWorkingLogNodes());
+                    ReseedPlanner planner = createReseedPlanner();
+                    Catalog merged = recovery.repeatAdmissions(
+                            recovery.mergeCatalogs(),
+                            node -> planner.confirmsAccess(editor, node, lostHistoryGuard.getHighestLostSeqNo()));
+                    return recovery.repeatRevocations(merged, membership.listWorkingLogNodes());
                 });
             case ReleaseWriteHoldRequest _ ->
                 changeWriteHold(

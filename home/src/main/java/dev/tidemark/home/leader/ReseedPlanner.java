@@ -12,6 +12,7 @@ import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.RevocationMerge;
 import dev.tidemark.home.catalog.WriteHoldEditor;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,16 +51,22 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo,
 
     /** A re-seed replaces the regions' catalogs, which may be the only record of a revocation. */
     Catalog repeatRevocations(CatalogEditor editor, Catalog next) {
-        List<LinkStatus> links = streamMismatchedLinks(editor)
-                .filter(link -> !link.removedNodes().isEmpty())
-                .toList();
-        List<String> removedNodes = links.stream()
-                .flatMap(link -> link.removedNodes().stream())
-                .distinct()
-                .toList();
-        long lostSeqNo =
-                links.stream().mapToLong(LinkStatus::receivedSeqNo).min().orElse(0);
-        return new RevocationMerge(editor, removedNodes, lostSeqNo).revokeNodes(next, _ -> true, workingLogNodes);
+        Map<String, Long> lostSeqNosByNode = new TreeMap<>();
+        for (LinkStatus link : streamMismatchedLinks(editor).toList()) {
+            link.removedNodes().forEach(name -> lostSeqNosByNode.merge(name, link.receivedSeqNo(), Math::max));
+        }
+        return new RevocationMerge(editor, lostSeqNosByNode).revokeNodes(next, _ -> true, workingLogNodes);
+    }
+
+    /** Returns whether a write hold is active, and the region that has all of the known lost history has not revoked {@code node}. */
+    boolean confirmsAccess(CatalogEditor editor, String node, long highestLostSeqNo) {
+        WriteHold hold = editor.catalog().writeHold();
+        return hold != null
+                && streamMismatchedLinks(editor)
+                        .max(Comparator.comparingLong(LinkStatus::receivedSeqNo))
+                        .filter(link -> link.receivedSeqNo() >= Math.max(highestLostSeqNo, hold.loadedSeqNo()))
+                        .filter(link -> !link.removedNodes().contains(node))
+                        .isPresent();
     }
 
     private Stream<LinkStatus> streamMismatchedLinks(CatalogEditor editor) {

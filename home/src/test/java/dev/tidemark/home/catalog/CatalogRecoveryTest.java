@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
@@ -305,6 +306,22 @@ class CatalogRecoveryTest {
                         .topology()
                         .removedNodes())
                 .isEmpty();
+    }
+
+    @Test
+    void repeatsAnAdmissionAfterTheRestoreEpochUntilALaterRevocation() {
+        long admissionSeqNo = SHARED_SEQ_NO + 10;
+        History history = home.extendHistory(8, SHARED_SEQ_NO + 1, EpochCause.RESTORE);
+        home = home.withHistory(history.withResumeSeqNo(RESUME_SEQ_NO))
+                .withTopology(home.topology().withRemovedNodes(List.of("eu-3")));
+        survivor = survivor.withSeqNo(admissionSeqNo)
+                .withTopology(survivor.topology().recordAdmissions(List.of("eu-3"), admissionSeqNo));
+
+        home = createRecovery().repeatAdmissions(home, _ -> true);
+
+        assertThat(home.topology().removedNodes()).isEmpty();
+        survivor = survivor.withSeqNo(admissionSeqNo + 1);
+        assertThat(mergeRemovals("eu-3")).containsExactly("eu-3");
     }
 
     @Test

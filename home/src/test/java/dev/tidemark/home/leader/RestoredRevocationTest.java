@@ -33,12 +33,14 @@ class RestoredRevocationTest {
     private static final List<String> REMOVED_NODES = List.of("eu-3", "eu-9");
 
     private final SimulatedHome home = new SimulatedHome(1, Map.of());
+    private long admissionSeqNo;
 
     @BeforeEach
     void restoreHome() {
         home.createIndex("items", "{}");
         home.simulation.runFor(Duration.ofSeconds(1));
         AppliedState saved = home.getApplied();
+        admissionSeqNo = saved.seqNo();
         WriteHold hold = WriteHold.createForBackup(saved.catalog(), saved.seqNo());
         home.restoreState(new AppliedState(
                 saved.position(), saved.seqNo(), saved.tick(), saved.catalog().withWriteHold(hold)));
@@ -129,6 +131,65 @@ class RestoredRevocationTest {
                 .isInstanceOf(AssertionError.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsAnAdmissionThatALaggingRegionLacks(boolean reportsBeforeRecovery) {
+        if (reportsBeforeRecovery) {
+            reportMismatch(REMOVED_NODES, admissionSeqNo - 1);
+            assertThat(getTopology().removedNodes()).isEqualTo(REMOVED_NODES);
+        }
+        sendReport("us", createLink(List.of("eu-9"), admissionSeqNo));
+
+        recoverAdmission();
+        reportMismatch(REMOVED_NODES, admissionSeqNo - 1);
+
+        assertThat(home.call(new ReseedRequest()).catalog().topology().removedNodes())
+                .containsExactly("eu-9");
+    }
+
+    @Test
+    void revokesARecoveredAdmissionAtALaterReport() {
+        reportMismatch(REMOVED_NODES, admissionSeqNo - 1);
+        sendReport("us", createLink(List.of("eu-9"), admissionSeqNo));
+        assertThat(recoverAdmission()).containsExactly("eu-9");
+
+        sendReport("us", createLink(REMOVED_NODES, admissionSeqNo + 1));
+
+        assertThat(getTopology().removedNodes()).containsExactlyInAnyOrderElementsOf(REMOVED_NODES);
+    }
+
+    @Test
+    void ignoresAnAdmissionThatAReportedRevocationFollows() {
+        reportMismatch(List.of("eu-9"), admissionSeqNo);
+        sendReport("us", createLink(REMOVED_NODES, admissionSeqNo + 1));
+
+        assertThat(recoverAdmission()).containsExactlyInAnyOrderElementsOf(REMOVED_NODES);
+    }
+
+    /** An expected failure: a report has no admissions. Once it passes, keep only the inner assertion. */
+    @Test
+    void repeatsAnAdmissionWhenTheExportsAreSkipped() {
+        reportMismatch(REMOVED_NODES, 500);
+        sendReport("us", createLink(List.of("eu-9"), 600));
+        List<String> removedNodes =
+                home.call(new ReleaseWriteHoldRequest()).catalog().topology().removedNodes();
+
+        assertThatThrownBy(() -> assertThat(removedNodes).doesNotContain("eu-3"))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** Merges a catalog that has added eu-3 again at {@code admissionSeqNo}, and returns the revoked names. */
+    private List<String> recoverAdmission() {
+        Catalog restored = home.getApplied().catalog().withWriteHold(null);
+        Catalog base = restored.withTopology(restored.topology().withRemovedNodes(List.of()));
+        Catalog survivor = base.withSeqNo(admissionSeqNo)
+                .withTopology(base.topology().recordAdmissions(List.of("eu-3"), admissionSeqNo));
+        return home.call(new RecoverCatalogRequest(CatalogTransition.create(base, survivor, admissionSeqNo - 2)))
+                .catalog()
+                .topology()
+                .removedNodes();
+    }
+
     private void appendRestoreEpoch() {
         home.simulation.runFor(Duration.ofSeconds(1));
         AppliedState saved = home.getApplied();
@@ -164,7 +225,11 @@ class RestoredRevocationTest {
     }
 
     private void sendReport(LinkStatus link) {
-        home.call(
-                new RegionReport(new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of())));
+        sendReport("eu", link);
+    }
+
+    private void sendReport(String region, LinkStatus link) {
+        home.call(new RegionReport(
+                new RegionStatus(region, region + "-1", Tick.ZERO, null, Map.of(), link, Map.of(), List.of())));
     }
 }
