@@ -94,6 +94,12 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
                 isNewer ? createWrite(row, current, fields) : null, describeEqualNumbers(fields, row, current, home));
     }
 
+    private static String describeUnsavedFields(FieldMerge fields) {
+        List<String> paths = new ArrayList<>(fields.getMergedPaths());
+        paths.addAll(fields.getConflictingPaths());
+        return paths.isEmpty() ? "" : ", so its changes of " + paths + " are not saved";
+    }
+
     private static RowMerge mergePuts(Put base, Put row, Put current, HomeChanges home, boolean mayBeRecreated) {
         long rowExternal = row.externalVersion().value();
         long currentExternal = current.externalVersion().value();
@@ -107,7 +113,7 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
             return rowExternal < currentExternal && hasSameSource(row, current)
                     ? new RowMerge(null, describeEqualNumbers(fields, row, current, home))
                     : ofConflict("has the external version " + rowExternal + " in this row, and " + currentExternal
-                            + " at home");
+                            + " at home" + describeUnsavedFields(fields));
         }
         if (mayBeRecreated && !hasSameSource(row, current)) {
             return ofConflict("was written by both homes, and may have been deleted and created again by one of them");

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,7 @@ final class CsvRowReader implements RowReader {
     @Override
     public @Nullable Row readRow() throws IOException {
         List<String> cells = readCells();
-        while (headerCells.equals(cells)) {
+        while (isRepeatedHeader(cells)) {
             cells = readCells();
         }
         if (cells == null) {
@@ -117,15 +118,32 @@ final class CsvRowReader implements RowReader {
         return new Row.Parsed(lineNumber, fields);
     }
 
-    /** Returns whether most cells are distinct names of the header, ignoring case, and none is a number or a date. */
+    /** A single cell in another case may be data. */
+    private boolean isRepeatedHeader(@Nullable List<String> cells) {
+        return headerCells.equals(cells)
+                || (cells != null
+                        && cells.size() > 1
+                        && cells.size() == headerCells.size()
+                        && IntStream.range(0, cells.size())
+                                .allMatch(index -> cells.get(index).equalsIgnoreCase(headerCells.get(index))));
+    }
+
+    /** Returns whether the row has exactly the header's names, or begins as the header, has mostly its names, and no new number or date. */
     private boolean isOtherHeader(List<String> cells) {
-        long nameCount = headerCells.stream()
-                .filter(name -> !name.isEmpty() && containsIgnoringCase(cells, name))
-                .count();
-        long filledCount = cells.stream().filter(cell -> !cell.isEmpty()).count();
-        return nameCount >= 2
-                && 2 * nameCount > filledCount
-                && cells.stream().noneMatch(DelimitedSample::isNumberOrDate);
+        List<String> names =
+                headerCells.stream().filter(name -> !name.isEmpty()).toList();
+        List<String> otherCells = cells.stream()
+                .filter(cell -> !cell.isEmpty() && !containsIgnoringCase(names, cell))
+                .toList();
+        long nameCount =
+                names.stream().filter(name -> containsIgnoringCase(cells, name)).count();
+        if (nameCount < 2) {
+            return false;
+        }
+        return (nameCount == names.size() && otherCells.isEmpty())
+                || (cells.getFirst().equalsIgnoreCase(headerCells.getFirst())
+                        && nameCount > otherCells.size()
+                        && otherCells.stream().noneMatch(DelimitedSample::isNumberOrDate));
     }
 
     private static boolean containsIgnoringCase(List<String> cells, String text) {

@@ -85,7 +85,10 @@ class RowMergeTest {
         Put second = createVersionedPut(11, "{'status':'open','views':5}");
 
         assertThat(mergeRow(BASE, first, second))
-                .isEqualTo(new RowMerge(null, "has the external version 10 in this row, and 11 at home"));
+                .isEqualTo(
+                        new RowMerge(
+                                null,
+                                "has the external version 10 in this row, and 11 at home, so its changes of [status] are not saved"));
         assertThat(mergeRow(BASE, second, first).conflict()).contains("external version 11");
         assertThat(mergeRow(BASE, second, second)).isEqualTo(UNCHANGED);
     }
@@ -97,9 +100,15 @@ class RowMergeTest {
         Put later = createVersionedPut(12, "{'price':10,'status':'sold'}");
 
         assertThat(RowMerge.mergeRow(base, repeated, later, NO_CHANGES, true))
-                .isEqualTo(new RowMerge(null, "has the external version 10 in this row, and 12 at home"));
+                .isEqualTo(
+                        new RowMerge(
+                                null,
+                                "has the external version 10 in this row, and 12 at home, so its changes of [price] are not saved"));
         assertThat(RowMerge.mergeRow(base, later, repeated, NO_CHANGES, true))
-                .isEqualTo(new RowMerge(null, "has the external version 12 in this row, and 10 at home"));
+                .isEqualTo(
+                        new RowMerge(
+                                null,
+                                "has the external version 12 in this row, and 10 at home, so its changes of [status] are not saved"));
     }
 
     @Test
@@ -110,7 +119,10 @@ class RowMergeTest {
         Put later = createVersionedPut(12, "{'price':10,'views':0}");
 
         assertThat(RowMerge.mergeRow(base, row, later, NO_CHANGES, true))
-                .isEqualTo(new RowMerge(null, "has the external version 10 in this row, and 12 at home"));
+                .isEqualTo(
+                        new RowMerge(
+                                null,
+                                "has the external version 10 in this row, and 12 at home, so its changes of [price, views] are not saved"));
     }
 
     @Test

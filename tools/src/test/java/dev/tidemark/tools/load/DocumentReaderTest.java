@@ -251,10 +251,29 @@ class DocumentReaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"id,stock,price", "id,stock,cost", "ID,Price,Stock"})
+    @ValueSource(strings = {"id,stock,price", "id,stock,cost", "Stock,ID,Price"})
     void advisesLoadingBothPartsOfAFileWithAnotherHeader(String header) {
         assertThatThrownBy(() -> readAll("id,price,stock\n1,50,3\n" + header + "\n2,4,70\n"))
                 .hasMessageContainingAll("line 3", "load both parts");
+    }
+
+    @Test
+    void skipsAHeaderThatIsRepeatedInAnotherCase() throws IOException {
+        assertThat(readAll("id,price,stock\n1,50,3\nID,Price,Stock\n2,70,4\n")).hasSize(2);
+    }
+
+    @Test
+    void readsARowOfColumnNamesThatDoesNotBeginAsTheHeader() throws IOException {
+        assertThat(readAll("name,type,description\nprice,long,Cents\ntype,keyword,Description\n"))
+                .hasSize(2);
+    }
+
+    @Test
+    void stopsAtAReorderedHeaderWhoseNamesAreNumbers() {
+        options.columnNames = List.of("id", "2023", "2024");
+
+        assertThatThrownBy(() -> readAll("1,50,3\nid,2024,2023\n2,4,70\n"))
+                .hasMessageContainingAll("line 2", "another order");
     }
 
     @Test
