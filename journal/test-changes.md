@@ -1136,3 +1136,15 @@ An independent model read these, and ran nothing.
 
 The earlier verdicts stand for the others, of which these are unchanged since 0.4.0 and **were not restored**: `RestoredHomeTest`, `SlowLinkTest`, `SharedLinkTest`, `RebuildRecoveryTest`, `VectorRebuildIT`, `VectorSearchTest`, `CutoverIT` and `ShardEquivalenceTest`.
 `FlowControlTest`, `CutoverChecker` and the `read_point` model were judged above, and not read again. No check demands that an increment is saved.
+
+## Byte counts, and repeated versions in the merge
+
+Independent model testers judged all but the last two rows.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `security_log_size_reveals_hidden_value` | An absent metric counts as 0. | As strict: it still infers the value on 0.4.0. `ByteCountsIT` asserts that the metric exists. |
+| `alert-tests.yml` | A stopped region without targets raises `TidemarkRegionNotScraped`, and not `TidemarkNoLeader`. | One expectation is dropped, with the behaviour. A critical alert still fires. |
+| `DocumentHistoryTest`, `operator_load_drops_repeated_version` | The expected failure of 1760 asserts its fix, with more cases. | Stricter |
+| `RowMergeTest` | Four expected messages also name the unsaved fields. | No second reader |
+| `DocumentReaderTest` | A header in another case is skipped, and no longer ends the load (1891). | No second reader |

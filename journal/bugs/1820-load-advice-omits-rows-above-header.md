@@ -8,7 +8,6 @@
 
 **Fix.** It says to split the file, and to load both parts.
 
-The tester also saw that a second header with another name or case was still saved as a document. One rule now covers those and 1722: most filled cells, and at least two, are names of the header, and none is a number or a date.
-Such a data row ends the load too. A second header that shares fewer names is read as data.
+The tester also saw that a second header with another name or case was still saved as a document. The first rule for those caused [1891](1891-load-swaps-numbered-columns.md), whose entry has the current one.
 
 **Test.** `DocumentReaderTest.advisesLoadingBothPartsOfAFileWithAnotherHeader`.

@@ -11,3 +11,5 @@
 **Cost.** An unversioned write of the old home, even a sale, is named and not merged if the listing had an external version and the new home has a higher one.
 
 **Test.** `RowMergeTest.doesNotMixARepeatedVersionBeforeAnUnversionedWriteWithALaterVersion`.
+
+**A test of the fix,** by an independent model tester: no write was lost silently in 14,293 documents that both homes had written. In 118 of them, changes of different fields no longer merged. The message named only the two versions, so an operator could have discarded a sale. It now names the row's unsaved fields.

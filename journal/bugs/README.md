@@ -11,36 +11,47 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 ## Status
 
-31 bugs are open:
+33 bugs are open:
 
 | class | open |
 | --- | --- |
-| loss | 501, 880, 1010, 1480, 1651 |
+| loss | 501, 880 |
 | wrong | 285, 288, 296, 297, 860, 1140, 1562, 1602 |
-| leak | 923, 1290, 1591 |
+| leak | 923, 1290, 1591, 1721 |
 | crash | 1521 |
-| stall | 67, 75, 77, 81, 151, 924, 948, 1590 |
-| promise | 84, 257, 304, 701, 821, 981 |
+| stall | 67, 75, 77, 81, 151, 924, 948, 1590, 1803, 1850 |
+| promise | 84, 257, 304, 701, 821, 981, 1724 |
 
 **Fixes that lack a step.** These count as `fixed` in the tables, but are not done:
 
-- No independent tester has tried 1443, 1444, 1465, 1466, 1500, 1520, 1522 to 1524, 1540, 1560, 1561, 1570 to 1573, 1600, 1601, 1603, 1630 to 1632 or 1650, nor the fixed parts of 1521, 1562, 1590 and 1591, nor the last change for 1553.
-- A tester had 299, 898, 1310, 1464, 1481, 1483, 1510 and the fixed parts of 501 and 1480, but did not reach them. No fault certainly fell within the final merges of 822. 820 and 822 have not run at the regional peak.
-- These have only a unit test or a simulation: 303, 1481, 1483, 1500, 1510, 1520, 1522 to 1524, 1570, 1571 and 1650. The tests of 960 and 1573, and those of the merge by home's log, were never seen to fail without their fixes. Those of the merge [catch 10 of 19 planted defects](../test-changes.md#the-merge-by-homes-log-the-gateway-as-a-witness-and-restricted-updates).
-- The simulation has no fault for the gateway as a witness. The model of 1560 was changed after the code, and none was changed for 1590 or 1632.
-- The stored cluster of 0.5.0 lacks the components that were added to its formats since: `skippedRanges`, `removedNodes`, `lastRecovery`, `lost_delete`, `holdsWrites`, a put's `fromLoad` and the marker of 964. It needs a second archive.
+- No independent tester has tried 1522, 1524, 1572, 1802, 1840, 1841 or 1891, nor the fixed parts of 1521 (but for its synonyms), 1290's last change and 1850, nor the last message of 1830.
+- A tester's result was partial or inconclusive for 1510, 1523, 1540, 1571, 1650, 1703 and the fixed part of 1590. One had 1310, but did not reach it. No fault certainly fell within the final merges of 822. 820 and 822 have not run at the regional peak.
+- These have only a unit test or a simulation: 303, 1522, 1524, 1802 and 1891. The fix of 1840 has run on real processes only with intact disks. The tests of 960, 1573 and 1701 were never seen to fail without their fixes.
+- The simulation has no fault for the gateway as a witness, or for 1840 and 1841. The model of 1560 was changed after the code, and none was changed for 1590, 1632, 1801, 1840 or 1841.
+- No stored cluster has `holdsWrites`, `mergedChanges` or the marker of 964.
 
 **What is left to try.** Each bug's entry has the design.
 
 - Second readers upheld the arguments that no fix is possible for what remains of 285, 288, 296, 880, 924, 948 and 1140, and for the cores of 297, 501, 701 and 860.
-- A fix is left to try for the losses 501, 1010, 1480 and 1651, the wrong answers 860, 1562 and 1602, and the leaks 923 and 1591. So is one for 701, 1521 and 1590, and for reads by id under 75 and 77. 67 and 151 are trade-offs.
-- No fix has been tried for 257, 821, 981, 1602 and 1651, nor a further one for 304. The proposal for 81 and 84 failed in a model of flow control.
+- A fix is left to try for one case of the loss 501, for the wrong answer 1602, and for the leaks 923, 1290 and 1591. So is one for 1521, 1590 and 1850, and for reads by id under 75 and 77. 67, 151 and 1803 are trade-offs.
+- No second reader has judged the remainders of 1562 and 1721, or that of 860 during a write hold and in a removed region.
+- No fix has been tried for 257, 821, 981 and 1724, nor a further one for 304. The proposal for 81 and 84 failed in a model of flow control.
 
-**The scripts.** At `876471e9`, on overloaded cores, 301 of 479 scripts ran, some of them from outside this repository: 275 passed, and 10 failed as expected. Of the other 16, one found 1540, one showed 880, and nine were outdated or lacked an installation. These are unexplained, and need idle cores:
-`region_shards_starve_relay_peers` (two of three runs, once with 125 failed reads), `partition_one_relay_advances_past_replicas`, `readpoint_one_current_relay`, `stress_accepted_documents_delay_replicas --trigrams` and the set-up of `core_backfill_livelock_under_writes`.
+**Checks.** No check but the test suite and the recorded history has run on the last change of the code.
 
-**Not run on the current code:** the whole set of scripts, a whole seed of `operator_recovery_campaign.py`, the five-region campaigns, the simulation's 20,000 seeds, `bin/test` without root, and any benchmark of the fixes' cost.
-The last recorded histories (44,168 saved writes under 30 faults, with no violation, and too slow to judge lag) and the ten seeds of the recovery fuzzer are from `876471e9`. The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
+| check | code | result |
+| --- | --- | --- |
+| Recorded history | `8737e349` | HISTORY_RESULT |
+| Five-region campaign | `1f4bd8bd` | [No violation, but too few faults on the leader to pass](../fault-campaign.md#the-campaigns-on-050). The slow campaign has not run. |
+| New simulation seeds | `1f4bd8bd`, then all fixes through `ed6beb0d` | Of 7,800, one failed. Of SEED_COUNT, SEED_FAILURES failed. They are among the [leads](#leads-that-nobody-has-settled). |
+| Scripts | `1f4bd8bd` | About 190 ran, on overloaded cores. One found 1800, and one was outdated. Unexplained: `partition_raft_close_stops_writes` (7.3 s against 5) and the set-up of `flow_replaying_shard_lifts_limit`. |
+| Scripts of restores and keys | `ed6beb0d` | 24 ran, with the expected results. `operator_container_restart_stops_service` lacked its tarball. Most other scripts have run only on `876471e9`, or not at all. |
+| Upgrade from 0.4.0 under load | `1f4bd8bd`, and with TLS `d257a881` | Every document matched. |
+| Recovery of a destroyed and a cut-off home, from the manual | `1f4bd8bd` | The first had no violation. The second found 1740. |
+| `operator_recovery_campaign.py`, one seed with two procedures | `bf14d130` | No violation |
+| The [cost of the fixes](../cost-of-fixes.md) | `937b7b37` | A write's p99 has risen about fourfold. CPU time is within the noise. |
+
+The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 
 ## Lost data, wrong answers and leaks
 
@@ -438,7 +449,7 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [842](842-more-like-this-ignores-exhausted-budget.md) | fixed | wrong | `more_like_this` finds nothing for a document with millions of values. |  |
 | [843](843-aggregation-named-more-like-this.md) | fixed | promise | An aggregation named `more_like_this` cannot contain that query. |  |
 | [844](844-nested-object-ignores-deadline.md) | fixed | stall | A `nested` query does not check its deadline within an object. |  |
-| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with two old or empty relay disks, and its watermark falls. Remaining: it still falls if no index node or running gateway knows the later point, and home is unreachable for 15 s, has another history, or holds writes and had no report of it. | `readpoint_old_and_empty_relay_disks`; fixed part: `readpoint_old_and_empty_relay_disks --connected` `readpoint_old_and_empty_relay_disks --connected --both-old` `readpoint_old_and_empty_relay_disks --connected --unreported` `readpoint_old_and_empty_relay_disks --running-gateway` |
+| [860](860-old-and-empty-relay-disks.md) | open | wrong | A lost region returns with two old or empty relay disks, and its watermark falls. Remaining: it still falls if no index node or running gateway knows the later point, and home is unreachable for 15 s, has another history, or had no report of it and holds writes or has removed the region. | `readpoint_old_and_empty_relay_disks`; fixed part: `readpoint_old_and_empty_relay_disks --connected` `readpoint_old_and_empty_relay_disks --connected --both-old` `readpoint_old_and_empty_relay_disks --connected --unreported` `readpoint_old_and_empty_relay_disks --running-gateway` |
 
 ## Found in 0.4.0 or since
 
@@ -703,6 +714,11 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 | [1821](1821-load-rejects-own-get-response.md) | fixed | promise | Caused by the fix of 1791: `load` rejects a saved response of `GET _doc`. | DocumentReaderTest |
 | [1830](1830-unversioned-write-hides-repeated-version.md) | fixed | loss | After an unversioned update, `load` writes the old home's `external_gte` put of version 10 over home's version 12. | RowMergeTest |
 | [1831](1831-load-mixes-geo-point-notations.md) | fixed | wrong | `load` merges two notations of a geo point into a malformed object. | RowMergeTest |
+| [1840](1840-slow-link-counts-as-cut.md) | fixed | wrong | A region that receives home's log over a congested link counts home as unreachable, so two old relay disks lower its watermark. | RelayReplacementTest |
+| [1841](1841-removed-region-never-answers-after-power-loss.md) | fixed | stall | A removed region never answers again after a power loss. | RelayReplacementTest |
+| [1850](1850-lagging-region-revokes-added-member.md) | open | stall | With TLS, a lagging region makes a restored home revoke a member that was added again. Remaining: if the exports are skipped, if the newest region does not report during `recover` or `load`, or with a late clock. | RestoredRevocationTest, CatalogRecoveryTest |
+| [1890](1890-documented-prometheus-job-gets-401.md) | fixed | promise | The manual's Prometheus job gets 401 from service discovery. | none |
+| [1891](1891-load-swaps-numbered-columns.md) | fixed | wrong | Caused by the fix of 1820: `load` swaps columns below a reordered header whose names are numbers. | DocumentReaderTest |
 
 ## Limits for which no fix is known
 
@@ -725,7 +741,8 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 - `five_region_campaign.py` waits for green between a region's faults, so none hits a log node's recovery; the script of 67 does. Only its audit judges lag.
 - `CutoverChecker` also excuses a late shard; a fixed scenario covers that. `AuditIT` has lower limits on four cores or fewer. `SharedLinkTest` has a ramp of 16 s, and `CpuSchedulerTest` no useful lower bound on a rebuild's share.
 - Three cases of `FlowControlTest` allow writers to wait longer since the fix of 84. The largest searches of `read_point` with moves no longer finish since the fix of 6.
-- `LogFaultSequenceTest`, `AuditIT` and `DelayedDeliveryIT` have failed on overloaded machines, with no proven cause.
+- `LogFaultSequenceTest`, `AuditIT`, `DelayedDeliveryIT`, `ReplicatedLogTest` and `ToolCommandsIT` have failed on overloaded machines, with no proven cause. The last had no WAN bytes, whose samples time out after 900 ms.
+- `WriteLeaseTest` allows a counter longer waits since the fix of 1010. `RestoredRevocationTest` no longer isolates the merge of `resume-writes` and `reseed`.
 - The simulation has none of the home log's disk errors, which `logfaults_file_error_campaign.py` injects on real processes.
 - The fixed simulated scenarios have no jump of positions. With one, `RestartedReplicaTest` expects a failure in at least one of four seeds: its emptied replica needs over 3 s, while the other copies serve (26). `CutoverIT` starts above 2^52, so it notices no needless jump.
 - The simulated test of 246 has a replica that is nearly stopped. At a quarter of the write rate two cases failed: that shard reached the point, and then held back the other index. That is the open part of 84, a shard below `write.min_rate`.
@@ -737,17 +754,22 @@ The last recorded histories (44,168 saved writes under 30 faults, with no violat
 
 Suspected losses and wrong answers come first. Most are from reading.
 
-- `ctx._source.a.b.c = 2` on `{"a.b":[{"c":1,"d":1}],"a":{"b":{}}}` erased `d` (seen once). `load` drops a data field named `fields`, or one with a leading underscore, beside `_source`.
-- By reading: `external_gte` puts that repeat a version do not raise `_version`, so the rule of 1600 cannot see a field that they changed back. A lease lasts the last measured round trip, so a flapping link could widen the window of 1010; 11 trials were inconclusive.
-- In the recovery campaign, `recover` once asked for `--allow-missing-writes`, probably for a deleted index (seed 15701). A rebuild with no replicas placed a shard on a node that was down, and still waited after four minutes (seed 15702).
+- Simulation seeds 930842, 935247 and 1000931051 fail I8 with the code of `ed6beb0d`. Each has a re-seed, then an index's deletion and restore, and then the loss or isolation of a node. The point passes the re-seed although a shard of another index is not built, so that index answers 503.
+  By reading, the deletion justifies that, and `CutoverChecker` excuses only the ticks under the deletion's own catalog. That is unconfirmed, and the checker is unchanged.
+- Seed 1000910913 exceeds 3 s of lag with the code of `1f4bd8bd`. By its trace, the retention of 1 s ended before a relay had left a log node that was cut from the new leader.
+- By reading: while relays wait for home (1803), a small index could move the point past a late shard; three attempts did not show it. After 60 s without reports, they may discard the log that the old point needs.
+- If only a newer region has writes to a deleted index, `load` advises `recover`, and `recover` advises `load`. `--replace-topology` drops the backup's `admissionSeqNos`.
+- Every remote write by query fetches the whole catalog: one of 3 MB delayed its gateway's writes by 8 s at 3 Mbit/s. A throttled distant bulk beside counters took 7.1 s of its 10 s.
+- By reading: a lease lasts the last measured round trip, so a flapping link could widen the window of 1010; 11 trials were inconclusive.
+- In the recovery campaign, `recover` once asked for `--allow-missing-writes`, probably for a deleted index (seed 15701).
 - Creating 256 shards beside 128 took 34 s on four cores, and the next read got 503, as under 0.4.0. In 2+2+1, home once did not lead 45 s after a heal and a restart. A bulk of 30 MB of scripts with repeated parameters had no response within 60 s, on overloaded cores.
-- By reading: `ReseedPlanner` ignores gateways' positions, which matters with a late clock. `recover` may revoke an old relay that is needed beside a dead one. A new leader compiles large synonyms at the first write.
+- By reading: `recover` may revoke an old relay that is needed beside a dead one. A new leader compiles large synonyms at the first write.
 - After `resume-writes --skip-exports`, `load --backup` fails until `--exports` names an empty directory. Concurrent `local add` commands once read an empty `cluster.yaml`.
 - An old home that reboots beside a third region may begin a needless hold on a rebooted new one (299).
 - One write gap of 10 s followed a follower's I/O error, on overloaded cores.
 - By reading: the start of a probe of 1310 may exceed 3 s of lag ([the reading](../test-changes.md#a-second-reading-of-the-last-changes)).
 - An [overloaded region](../time-profile.md#the-hard-cases) answered almost nothing in time while its load lasted. One run on overloaded cores answered almost no read for 32 s.
-- A stored `placement.replace_after: 5M` becomes 155 days at the upgrade. A write by query gets 429 whenever its first search outlasts `timeout`.
+- A write by query gets 429 whenever its first search outlasts `timeout`.
 - `SourceFilterBarrier` waits without a limit for a reachable region whose read point is stuck.
 - Several small flows can fill the admission reserve, and a flood of expensive documents can starve another flow. Frequent leader changes may keep a long retention from expiring.
 - With `--log-regions 3`, writes once stopped for 60 s after a stop of one log node that followed the wipe of another, on overloaded cores.
@@ -755,7 +777,7 @@ Suspected losses and wrong answers come first. Most are from reading.
 - After rolled-back disks, if both histories have a catalog at one position, a relay may take a replica's lost tick for its own (275). The entries of 331 and 406 end with further leads.
 - `export` cannot read a restored index from a region that has not finished its backfill. `load` does not repeat a restore that home has lost; it fails and says so (282).
 - An abandoned index change is still executed late if it waited inside a proxy, or on a paused machine (265). A deleted index can be restored, except at cluster version 0.3 (282).
-- On shared cores, `operator_gateway_added_after_backup` (503 after the re-seed) and `operator_dead_relays_with_lagging_survivor` (no takeover shown) each failed once. Neither recurred on cores of its own, and no cause is known.
+- On shared cores, `operator_dead_relays_with_lagging_survivor` failed once, with no takeover shown. It did not recur on cores of its own, and no cause is known.
 - A refused `phrase_prefix` in seed 7000 of the differential test did not recur.
 - Highlights parse each hit whole, and many date formats within the limit may outlast a timeout (280). Resets after a follower's pause may lengthen its reply timeout (191).
 - A joining node's admission may wait for TCP's backoff, and counts its lag in entries, not bytes. With one of five log nodes dead, a rebooted one with a higher term waits for an election.
