@@ -41,9 +41,10 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 | check | code | result |
 | --- | --- | --- |
-| Recorded history | `8737e349` | HISTORY_RESULT |
+| Recorded history | `8737e349` | An independent model tester recorded 146,653 saved writes under 37 faults, in two runs, with no violation. One check exited with 1, because the recorder did not repeat its last cutover. The checker asserts neither lag nor availability, and omits restores, upgrades, keys, zones, `nested` and vectors. |
 | Five-region campaign | `1f4bd8bd` | [No violation, but too few faults on the leader to pass](../fault-campaign.md#the-campaigns-on-050). The slow campaign has not run. |
-| New simulation seeds | `1f4bd8bd`, then all fixes through `ed6beb0d` | Of 7,800, one failed. Of SEED_COUNT, SEED_FAILURES failed. They are among the [leads](#leads-that-nobody-has-settled). |
+| `bin/test` without root | `c1f9004a` | The unit tests and 15 of 29 classes on real processes had no failure; the comparison with OpenSearch was skipped. The run was ended there for time. |
+| New simulation seeds | `1f4bd8bd`, then all fixes through `ed6beb0d` | Of 7,800, one failed. Of 15,800, three failed. They are among the [leads](#leads-that-nobody-has-settled). |
 | Scripts | `1f4bd8bd` | About 190 ran, on overloaded cores. One found 1800, and one was outdated. Unexplained: `partition_raft_close_stops_writes` (7.3 s against 5) and the set-up of `flow_replaying_shard_lifts_limit`. |
 | Scripts of restores and keys | `ed6beb0d` | 24 ran, with the expected results. `operator_container_restart_stops_service` lacked its tarball. Most other scripts have run only on `876471e9`, or not at all. |
 | Upgrade from 0.4.0 under load | `1f4bd8bd`, and with TLS `d257a881` | Every document matched. |
