@@ -22,7 +22,7 @@ spec:
       initContainers:
         # The kubelet creates the directory for root, and fsGroup does not apply to a hostPath.
         - name: change-ack-markers-owner
-          image: &image tidemark:0.5.0
+          image: &image tidemark:0.6.0
           command: [chown, "10001:10001", /ack-markers]
           securityContext: {runAsUser: 0}
           volumeMounts: [{name: ack-markers, mountPath: /ack-markers}]

@@ -31,7 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "tidemark",
         description = "Keeps read-only copies of a search index current in distant regions.",
-        version = "Tidemark 0.5.0",
+        version = "Tidemark 0.6.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         usageHelpWidth = 110,

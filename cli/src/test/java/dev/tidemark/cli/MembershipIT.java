@@ -91,9 +91,9 @@ class MembershipIT {
         mixedIndex.verifyRegions();
         List.of("us-west-1", "us-east-3").forEach(MembershipIT::restartNode);
         if (!PREVIOUS_CLASS_PATH.isEmpty()) {
-            awaitClusterVersion(ClusterVersion.V0_4, "us-west-3");
+            awaitClusterVersion(ClusterVersion.V0_5, "us-west-3");
             JsonNode nodeList = cluster.execute(HOME, "GET", "/_cluster/nodes", "");
-            assertThat(nodeList.at("/nodes/us-west-3/build_version").asString()).isEqualTo("0.4");
+            assertThat(nodeList.at("/nodes/us-west-3/build_version").asString()).isEqualTo("0.5");
         }
         restartNode("us-west-3");
 
@@ -131,7 +131,7 @@ class MembershipIT {
         processes.startNode(node, true, PREVIOUS_CLASS_PATH);
         TestCluster.waitFor("the refusal of node " + node)
                 .until(() -> Files.readString(processes.getLogFile(node))
-                        .contains("node [" + node + "] runs a build of version 0.4; upgrade that node"));
+                        .contains("node [" + node + "] runs a build of version 0.5; upgrade that node"));
         runLocalCommand("remove " + node);
     }
 

@@ -4,13 +4,14 @@ import java.util.Arrays;
 
 /**
  * The formats and behaviour that every member has, in ascending order. The catalog holds the committed version, which the leader raises
- * and never lowers. Whatever an earlier build would misread or drop is used only if {@link Catalog#supports} its version.
+ * and never lowers. Each feature that an earlier build would misread or drop has a predicate here, which its call sites check.
  */
 public enum ClusterVersion {
     /** Release 0.3.0, and every stored catalog that names no version. */
     V0_3(1, "0.3"),
     V0_4(2, "0.4"),
-    V0_5(3, "0.5");
+    V0_5(3, "0.5"),
+    V0_6(4, "0.6");
 
     /** The highest version that this build has. */
     public static final ClusterVersion LATEST = values()[values().length - 1];

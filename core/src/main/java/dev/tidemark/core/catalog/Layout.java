@@ -38,7 +38,7 @@ public record Layout(
         return switch (catalog.clusterVersion()) {
             case V0_3 -> 3;
             case V0_4 -> 4;
-            case V0_5 -> CURRENT_INDEXING_VERSION;
+            case V0_5, V0_6 -> CURRENT_INDEXING_VERSION;
         };
     }
 

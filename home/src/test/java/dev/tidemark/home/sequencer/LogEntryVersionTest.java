@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LogEntryVersionTest {
     /** Release 0.3.0 reads the versions 2 and 3. */
     @ParameterizedTest
-    @CsvSource({"V0_3, 3", "V0_4, 4", "V0_5, 5"})
+    @CsvSource({"V0_3, 3", "V0_4, 4", "V0_5, 5", "V0_6, 6"})
     void followsTheClusterVersionOfItsCatalog(ClusterVersion clusterVersion, byte expectedFormatVersion) {
         Catalog catalog =
                 Catalog.createEmpty(TestTopology.TOPOLOGY).withSeqNo(1).withClusterVersion(clusterVersion);
