@@ -1148,3 +1148,35 @@ Independent model testers judged all but the last two rows.
 | `DocumentHistoryTest`, `operator_load_drops_repeated_version` | The expected failure of 1760 asserts its fix, with more cases. | Stricter |
 | `RowMergeTest` | Four expected messages also name the unsaved fields. | No second reader |
 | `DocumentReaderTest` | A header in another case is skipped, and no longer ends the load (1891). | No second reader |
+
+## A cutover before a deletion
+
+2027-01-10. Seeds 930842, 935247 and 1000931051 failed I8 in 0.5.0. **The checker was wrong.** The catalogs after the old point were:
+
+| seed | cutover of both indexes, by a re-seed | deletion of index A | catalog of the new point | what that catalog changes |
+| --- | --- | --- | --- | --- |
+| 930842 | …434 | …481 | …483 | It restores A. |
+| 935247 | …3977 | …4012 | …4049 | No active generation |
+| 1000931051 | …623 | …625 | …631 | No active generation |
+
+In each, index B has a shard of its new generation on a lost or isolated node. Its cutover precedes the deletion, so every tick that shows the deletion passes the cutover. That is the documented rule, and the assertion of
+`deletion_tick.pml`. A relay knows only the newest synced tick and those that replicas hold, and no replica held one under the deletion's catalog. So it took a later tick, which passes the same cutover. B answers 503 at either.
+
+The checker demanded that the point's own catalog is the deletion. That was a substitute for the order of the two changes, and wrong in both directions. It now checks the order itself, for each shard:
+
+| order, up to the point | before | now |
+| --- | --- | --- |
+| Cutover, deletion | Excused | Excused |
+| Cutover, deletion, other catalogs | Reported | **Excused** |
+| Cutover and deletion in one catalog (bug 681) | Excused | **Reported** |
+| Deletion, cutover (bug 332) | Reported | Reported |
+| Cutover, deletion, another cutover of B | Reported | Reported |
+
+`CutoverCheckerTest` has each row. Its case `acceptsACutoverOnlyAtTheFirstTickAfterTheDeletionOfAServedIndex` asserted the old second row, and is replaced. The three seeds pass on the code of 0.5.0 with the new checker.
+The excuse cannot return to one tick, because which ticks a relay knows depends on the replicas. It still does not tell a lost shard from a late one. No second reader yet.
+
+| other test | change |
+| --- | --- |
+| `SlowLinkTest`, `SlowNodeTest` | Stricter. Their expected failures accepted any lag above 2 s and 3 s. They measure 2.52 s and 8.57 s, and now allow 2.7 s and 9 s. |
+| `HttpServerTest.reservesTheMemoryForFormattingAResponse` | It rounds its ratio to nine decimals. With one core the heap gave 19, and a setting takes 18. |
+| `HomeRoleTest`, `DocumentStoreTest` | One new case each. They fail if `HomeRole` flushes the store without syncing the channel, and if RocksDB's flush is not atomic. Both defects were planted to confirm that. |

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import java.lang.ref.Reference;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 
 /** I8: home and the read point switch a region only to a newer generation, all of whose shards are complete. */
@@ -49,7 +51,7 @@ final class CutoverChecker extends Checker {
             if ((heldSeqNo == null
                             || !history.listActiveShards(region, heldSeqNo).contains(shard))
                     && !hasOtherIndexAdvanced(region, shard, previous, point)
-                    && !deletesServedIndex(region, previous, point)
+                    && !precedesDeletionOfServedIndex(region, shard, previous, point)
                     && !isActiveSinceUnobservedCandidate(region, shard, previous, point)) {
                 reportViolation("region " + region + " publishes " + point + ", but shard " + shard
                         + " has held no tick since its cutover");
@@ -67,16 +69,24 @@ final class CutoverChecker extends Checker {
                                 .containsAll(List.of(shard, entry.getKey().shard()))));
     }
 
-    /** The deletion of an index that {@code region} has served counts as another index, but only for the ticks under its own catalog, which all pass the same cutovers. */
-    private boolean deletesServedIndex(String region, Tick previous, Tick point) {
+    /**
+     * Returns whether an index that {@code region} has served was deleted after the cutover to {@code shard}, and at or before {@code point}.
+     * No tick then shows the deletion without that cutover. The model {@code deletion_tick} has the same condition.
+     */
+    private boolean precedesDeletionOfServedIndex(String region, ShardId shard, Tick previous, Tick point) {
+        int publicNumber = getPublicNumber(shard, point.seqNo());
+        List<Catalog> catalogsSinceCutover = history.listCatalogSeqNosFrom(previous.seqNo()).stream()
+                .takeWhile(seqNo -> seqNo <= point.seqNo())
+                .dropWhile(seqNo -> !history.listActiveShards(region, seqNo).contains(shard)
+                        || getPublicNumber(shard, seqNo) != publicNumber)
+                .map(history::getCatalogAt)
+                .toList();
         return history.getCatalogAt(previous.seqNo()).indexes().stream()
                 .filter(index -> hasHeldTick(region, index.id()))
-                .anyMatch(index -> history.getCatalogAt(point.catalogSeqNo() - 1)
-                                .findIndex(index.id())
-                                .isPresent()
-                        && history.getCatalogAt(point.seqNo())
-                                .findIndex(index.id())
-                                .isEmpty());
+                .anyMatch(index -> catalogsSinceCutover.stream()
+                        .map(catalog -> catalog.findIndex(index.id()))
+                        .dropWhile(Optional::isEmpty)
+                        .anyMatch(Optional::isEmpty));
     }
 
     private boolean hasHeldTick(String region, long indexId) {

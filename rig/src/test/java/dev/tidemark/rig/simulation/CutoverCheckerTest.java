@@ -22,9 +22,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The first observed point of region {@code eu} follows a rollback, and its shard has held no tick. */
+/** The point of region {@code eu} passes a cutover to a shard that has held no tick. */
 class CutoverCheckerTest {
     private static final String VIOLATION = "has held no tick since its cutover";
+    private static final IndexMetadata OTHER_INDEX = new IndexMetadata(2, "shops", List.of(new Generation(1, 2, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of())), Map.of("eu", 1), null);
 
     private final Simulation simulation = new Simulation(1);
     private final Topology topology = Scenario.createFromSeed(1).topology();
@@ -67,43 +68,70 @@ class CutoverCheckerTest {
     }
 
     @Test
-    void acceptsACutoverOnlyAtTheFirstTickAfterTheDeletionOfAServedIndex() {
-        Tick previous = commitCutoverWithAnotherIndex();
+    void acceptsACutoverThatPrecedesTheDeletionOfAServedIndex() {
+        Tick previous = commitTickOfServedIndex();
+        commitActiveGeneration(2, 2, OTHER_INDEX);
         Tick deletionTick = commitActiveGeneration(2, 2);
-        Tick laterTick = commitActiveGeneration(2, 2);
+        Tick tickOfLaterCatalog = commitActiveGeneration(2, 2);
+        Tick restoreTick = commitActiveGeneration(2, 2, OTHER_INDEX);
 
-        checker.recordHeldTick("eu", new ShardId(2, 1, 0), previous);
-        assertThatNoException().isThrownBy(() -> checkPoint(previous, deletionTick));
-        assertThatThrownBy(() -> checkPoint(previous, laterTick)).hasMessageContaining(VIOLATION);
+        for (Tick point : List.of(deletionTick, tickOfLaterCatalog, restoreTick)) {
+            assertThatNoException().isThrownBy(() -> checkPoint(previous, point));
+        }
     }
 
     @Test
-    void acceptsACutoverAtALaterTickUnderTheCatalogOfTheDeletion() {
-        Tick previous = commitCutoverWithAnotherIndex();
-        Tick deletionTick = commitActiveGeneration(2, 2);
-        Tick laterTick = new Tick(deletionTick.seqNo() + 1, deletionTick.number() + 1, deletionTick.catalogSeqNo());
-        history.addEntry(new LogEntry(1, 0, Batch.encodeRecords(List.of(laterTick)), Map.of(), List.of()), 0);
+    void reportsACutoverAtAPointBeforeTheDeletion() {
+        Tick previous = commitTickOfServedIndex();
+        Tick cutoverTick = commitActiveGeneration(2, 2, OTHER_INDEX);
+        commitActiveGeneration(2, 2);
 
-        checker.recordHeldTick("eu", new ShardId(2, 1, 0), previous);
-        assertThatNoException().isThrownBy(() -> checkPoint(previous, laterTick));
+        assertThatThrownBy(() -> checkPoint(previous, cutoverTick)).hasMessageContaining(VIOLATION);
+    }
+
+    /** Bug 332. */
+    @Test
+    void reportsACutoverThatFollowsTheDeletion() {
+        Tick previous = commitTickOfServedIndex();
+        commitActiveGeneration(1, 1);
+        Tick cutoverTick = commitActiveGeneration(2, 2);
+
+        assertThatThrownBy(() -> checkPoint(previous, cutoverTick)).hasMessageContaining(VIOLATION);
+    }
+
+    /** Bug 681. */
+    @Test
+    void reportsACutoverInTheCatalogOfTheDeletion() {
+        Tick previous = commitTickOfServedIndex();
+        Tick cutoverTick = commitActiveGeneration(2, 2);
+
+        assertThatThrownBy(() -> checkPoint(previous, cutoverTick)).hasMessageContaining(VIOLATION);
     }
 
     @Test
-    void reportsACutoverAtTheDeletionOfAnIndexThatHasHeldNoTick() {
-        Tick previous = commitCutoverWithAnotherIndex();
+    void reportsASecondCutoverToTheSameGenerationAfterTheDeletion() {
+        Tick previous = commitTickOfServedIndex();
+        commitActiveGeneration(2, 2, OTHER_INDEX);
+        commitActiveGeneration(1, 3);
+        Tick secondCutoverTick = commitActiveGeneration(2, 4);
+
+        assertThatThrownBy(() -> checkPoint(previous, secondCutoverTick)).hasMessageContaining(VIOLATION);
+    }
+
+    @Test
+    void reportsACutoverBeforeTheDeletionOfAnIndexThatHasHeldNoTick() {
+        Tick previous = commitActiveGeneration(1, 1, OTHER_INDEX);
+        commitActiveGeneration(2, 2, OTHER_INDEX);
         Tick deletionTick = commitActiveGeneration(2, 2);
 
         assertThatThrownBy(() -> checkPoint(previous, deletionTick)).hasMessageContaining(VIOLATION);
     }
 
-    /** Returns the tick before the cutover. The other index has the id 2. */
-    private Tick commitCutoverWithAnotherIndex() {
-        Generation generation =
-                new Generation(1, 2, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of());
-        IndexMetadata other = new IndexMetadata(2, "shops", List.of(generation), Map.of("eu", 1), null);
-        Tick previous = commitActiveGeneration(1, 1, other);
-        commitActiveGeneration(2, 2, other);
-        return previous;
+    /** Commits a tick with generation 1, which a shard of {@link #OTHER_INDEX} holds. */
+    private Tick commitTickOfServedIndex() {
+        Tick tick = commitActiveGeneration(1, 1, OTHER_INDEX);
+        checker.recordHeldTick("eu", new ShardId(OTHER_INDEX.id(), 1, 0), tick);
+        return tick;
     }
 
     private void checkFirstPoint(Tick point) {
