@@ -75,6 +75,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -316,6 +318,30 @@ class HomeRoleTest {
         Field field = owner.getClass().getDeclaredField(name);
         field.setAccessible(true);
         return field.get(owner);
+    }
+
+    /** Raft does not replay what the store has flushed, so a power loss would leave a hole in the channel's log. */
+    @Test
+    void flushesTheStoreOnlyAfterTheChannelHasSyncedItsLog() throws Exception {
+        String leader = callLeader(new GetReplicationRequest(), true).leaderNode();
+        String follower = LOG_NODES.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+        Object role = resourcesByNode.get(follower).getFirst();
+        DocumentStore store = (DocumentStore) readField(role, "store");
+        CompletableFuture<Void> channelResumed = new CompletableFuture<>();
+        CompletableFuture<Void> flush;
+        // The channel writes its log from this loop. Raft and the store do not use it.
+        ((RoleContext) readField(role, "context")).loop().execute(channelResumed::join);
+        try {
+            updateAllDocuments();
+            long unsyncedSeqNo = callLeader(new CommitProbe(), true).seqNo();
+            await().atMost(TIMEOUT).until(() -> store.getReadableSeqNo() >= unsyncedSeqNo);
+            flush = CompletableFuture.runAsync(() -> store.createCheckpoint(directory.resolve("checkpoint")));
+
+            assertThatThrownBy(() -> flush.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        } finally {
+            channelResumed.complete(null);
+        }
+        assertThat(flush).succeedsWithin(TIMEOUT);
     }
 
     @Test

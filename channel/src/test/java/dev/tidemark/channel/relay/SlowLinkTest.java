@@ -1,7 +1,6 @@
 package dev.tidemark.channel.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.CheckedShard;
 import dev.tidemark.channel.LagRecorder;
@@ -98,7 +97,7 @@ class SlowLinkTest {
         channel.waitUntil(() -> channel.isCurrent("eu-2"), Duration.ofSeconds(1));
     }
 
-    /** An expected failure. Capacity and delay explain 1.7 s of lag. Once it passes, keep only the inner assertion. */
+    /** An expected failure: capacity and delay explain only 1.7 s of lag. Once it is below 2 s, make that the upper bound. */
     @Test
     void keepsDeliveringThroughADipOnAShortQueue() {
         link.setQueueing(ShapedLink.Queueing.PER_HOST);
@@ -110,8 +109,7 @@ class SlowLinkTest {
         link.setCapacity(15);
         recorder.runWrites(Duration.ofSeconds(6), 50_000);
 
-        assertThatThrownBy(() -> assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofSeconds(2)))
-                .isInstanceOf(AssertionError.class);
+        assertThat(recorder.pollMaxLag()).isBetween(Duration.ofSeconds(2), Duration.ofMillis(2_700));
     }
 
     /** Returns the bytes that the first relay has received over the WAN. */

@@ -1,7 +1,6 @@
 package dev.tidemark.channel.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.CheckedShard;
 import dev.tidemark.channel.LagRecorder;
@@ -124,7 +123,7 @@ class SlowNodeTest {
                 .isLessThan(360L * SOURCE_BYTES);
     }
 
-    /** An expected failure: a log node without a neighbor cannot measure its send rate. Once it passes, keep only the inner assertion. */
+    /** An expected failure: a log node without a neighbor cannot measure its send rate. Once the lag is below 3 s, make that the upper bound. */
     @Test
     void leavesALogNodeThatSendsSlowlyAndIsAloneInItsRegion() {
         SimulatedChannel distributed = new SimulatedChannel(1, Map.of(), List.of("home", "us", "asia"), 3, "eu");
@@ -139,10 +138,8 @@ class SlowNodeTest {
 
         distributed.network.limitSendRate("home-1", 12);
         relayRecorder.runWrites(Duration.ofSeconds(15), SOURCE_BYTES);
-        Duration lag = relayRecorder.pollMaxLag();
 
-        assertThatThrownBy(() -> assertThat(lag).isLessThan(Duration.ofSeconds(3)))
-                .isInstanceOf(AssertionError.class);
+        assertThat(relayRecorder.pollMaxLag()).isBetween(Duration.ofSeconds(3), Duration.ofSeconds(9));
     }
 
     @Test

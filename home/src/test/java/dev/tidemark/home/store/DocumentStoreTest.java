@@ -286,14 +286,46 @@ class DocumentStoreTest {
         store.refreshDurablePosition();
         assertThat(store.getDurablePosition()).isEqualTo(durable.position());
 
+        try (DocumentStore restarted = openCrashImage()) {
+            assertThat(restarted.getState()).isEqualTo(durable);
+            assertScanMatches(restarted, 0);
+        }
+    }
+
+    /** Large sources fill only the memtable of their own column family. */
+    @Test
+    void restartsWithTheDocumentsOfItsPositionAfterAFullMemtableAndACrash() throws IOException {
+        DocumentKey key = new DocumentKey(INDEX_ID, "replaced");
+        Map<Long, byte[]> sourcesBySeqNo = new HashMap<>();
+        Runnable replaceDocument = () -> {
+            byte[] source = new byte[100_000];
+            random.nextBytes(source);
+            sourcesBySeqNo.put(++seqNo, source);
+            store.writeUpdates(List.of(createUpdate(List.of(new DocumentRecord.Put(seqNo, INDEX_ID, key.id(), sourcesBySeqNo.size(), source)))));
+        };
+        replaceDocument.run();
+        flushStore();
+        List<String> flushedFiles = store.listTableFiles();
+        // These exceed one memtable, but not two.
+        for (int writeCount = 0; writeCount < 80; writeCount++) {
+            replaceDocument.run();
+        }
+        await().until(() -> !store.listTableFiles().equals(flushedFiles));
+
+        try (DocumentStore restarted = openCrashImage()) {
+            DocumentState document = restarted.readDocument(key, true);
+            assertThat(document.seqNo()).isEqualTo(restarted.getState().seqNo());
+            assertThat(document.source()).isEqualTo(sourcesBySeqNo.get(document.seqNo()));
+        }
+    }
+
+    /** Opens a copy of the running store's files, as after a crash. */
+    private DocumentStore openCrashImage() throws IOException {
         Path copy = Files.createDirectories(directory.resolve("copy/1"));
         for (Path file : listFiles(".*")) {
             Files.copy(file, copy.resolve(file.getFileName()));
         }
-        try (DocumentStore restarted = openStore("copy")) {
-            assertThat(restarted.getState()).isEqualTo(durable);
-            assertScanMatches(restarted, 0);
-        }
+        return openStore("copy");
     }
 
     @Test
