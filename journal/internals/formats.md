@@ -98,7 +98,7 @@ Without the variable, the test says so and starts from the current build. `bin/t
 They are those of a killed cluster, with a backup: documents of the main field types, tombstones, a source dictionary, a second
 generation, and writes that only the logs hold. The test compares every document, restores the backup, and fails if a node
 replaces a file from its peers. `stored-cluster-0.3.0-2.zip` adds the components that raised no version: write receipts, `IndexMetadata.changes`,
-and, in the backup of a second cluster, a missed rollback and an interrupted cutover. `stored-cluster-4.zip` adds external versions and a deleted index. The catalog holds the ports, so it needs ports 9728 to 9736 on loopback.
+and, in the backup of a second cluster, a missed rollback and an interrupted cutover. `stored-cluster-4.zip` adds external versions and a deleted index. The two archives `stored-cluster-0.5.0-2*` are from the released build of 0.5.0, and the other two of that version from an earlier one. The catalog holds the ports, so it needs ports 9728 to 9736 on loopback.
 
 If it fails, a change has made existing files unreadable. Make the change read them, and never replace a released archive. For a new format, add a name to the
 test, make it `StoredCluster.CURRENT_ARCHIVE`, and write it:

@@ -21,20 +21,20 @@ final class StoredCluster {
     static final Path ARCHIVE_DIRECTORY = Path.of("src", "test", "resources");
 
     /** The archive of the formats that this build writes. */
-    static final String CURRENT_ARCHIVE = "stored-cluster-0.5.0.zip";
+    static final String CURRENT_ARCHIVE = "stored-cluster-0.5.0-2.zip";
 
     /** A cluster after a restore and {@code recover}, in the formats that this build writes. */
-    static final String RECOVERED_ARCHIVE = "stored-cluster-0.5.0-recovered.zip";
+    static final String RECOVERED_ARCHIVE = "stored-cluster-0.5.0-2-recovered.zip";
 
     /** The name that the lost history of {@link #RECOVERED_ARCHIVE} has revoked. */
     static final String REVOKED_NODE = "retired-1";
 
     /** The archives with external versions and a retained index. */
     static final List<String> VERSION_4_ARCHIVES =
-            List.of("stored-cluster-4.zip", "stored-cluster-0.4.0.zip", CURRENT_ARCHIVE);
+            List.of("stored-cluster-4.zip", "stored-cluster-0.4.0.zip", "stored-cluster-0.5.0.zip", CURRENT_ARCHIVE);
 
     /** The archives with {@link #PRODUCT_INDEX}. */
-    static final List<String> PRODUCT_ARCHIVES = List.of("stored-cluster-0.4.0.zip", CURRENT_ARCHIVE);
+    static final List<String> PRODUCT_ARCHIVES = List.of("stored-cluster-0.4.0.zip", "stored-cluster-0.5.0.zip", CURRENT_ARCHIVE);
 
     static final String BACKUP_DIRECTORY = "backup";
 

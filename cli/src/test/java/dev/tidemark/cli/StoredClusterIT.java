@@ -33,7 +33,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Assertions;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -52,6 +51,7 @@ class StoredClusterIT {
                 "stored-cluster-0.3.0-2.zip",
                 "stored-cluster-4.zip",
                 "stored-cluster-0.4.0.zip",
+                "stored-cluster-0.5.0.zip",
                 StoredCluster.CURRENT_ARCHIVE
             })
     void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
@@ -82,6 +82,7 @@ class StoredClusterIT {
                 "stored-cluster-0.3.0-2.zip",
                 "stored-cluster-4.zip",
                 "stored-cluster-0.4.0.zip",
+                "stored-cluster-0.5.0.zip",
                 StoredCluster.CURRENT_ARCHIVE
             })
     void readsTheComponentsThatRaisedNoFormatVersion(String archiveName) throws IOException {
@@ -119,9 +120,10 @@ class StoredClusterIT {
         }
     }
 
-    @Test
-    void servesARecoveredClusterAndKeepsTheRecordOfItsRecovery() throws IOException {
-        Path directory = extractArchive(StoredCluster.RECOVERED_ARCHIVE);
+    @ParameterizedTest
+    @ValueSource(strings = {"stored-cluster-0.5.0-recovered.zip", StoredCluster.RECOVERED_ARCHIVE})
+    void servesARecoveredClusterAndKeepsTheRecordOfItsRecovery(String archiveName) throws IOException {
+        Path directory = extractArchive(archiveName);
         Catalog storedCatalog = Backup.openBackup(directory.resolve(StoredCluster.BACKUP_DIRECTORY))
                 .readCatalog();
         assertThat(storedCatalog.topology().removedNodes()).containsExactly(StoredCluster.REVOKED_NODE);
