@@ -16,6 +16,7 @@
 
   <!-- A module may depend only on the modules above it. Each module lists them for the enforcer plugin. -->
   <modules>
+    <module>testkit</module>
     <module>core</module>
     <module>mapping</module>
     <module>query</module>
@@ -38,6 +39,7 @@
     <lucene.version>10.6.0</lucene.version>
     <micrometer.version>1.18.0</micrometer.version>
     <ratis.version>3.3.0</ratis.version>
+    <leak.detection.level>simple</leak.detection.level>
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-modules=jdk.incubator.vector</test.jvm.options>
     <errorprone.options>-Xplugin:ErrorProne -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=dev.tidemark -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand</errorprone.options>
   </properties>
@@ -135,7 +137,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${test.jvm.options}</argLine>
+          <!-- For BufferLeakExtension. -->
+          <argLine>${test.jvm.options} -Djunit.jupiter.extensions.autodetection.enabled=true -Dio.netty.leakDetection.level=${leak.detection.level} -Dio.netty.leakDetection.samplingInterval=1</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
@@ -150,6 +153,9 @@
               <excludes>
                 <exclude>dev.tidemark</exclude>
               </excludes>
+              <includes combine.children="append">
+                <include>dev.tidemark:tidemark-testkit:*:jar:test</include>
+              </includes>
             </bannedDependencies>
           </rules>
         </configuration>
@@ -177,6 +183,30 @@
   </build>
 
   <profiles>
+    <!-- Runs tests without writing to the classes of an earlier build, so that bin/test can run several such builds at once. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <enforcer.skip>true</enforcer.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Spotless and Error Prone on all code; NullAway on the main sources. -->
     <profile>
       <id>lint</id>

@@ -12,25 +12,31 @@ import dev.tidemark.index.segment.TickChanges;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.protocol.shard.ShardSearchResponse;
+import dev.tidemark.testkit.TestSeeds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares random searches with an execution that has no cache and no pruning: Lucene's scorers find every match, and all
  * matches are sorted. The system property {@code seed} selects other documents and searches, and {@code searchCount} more of them.
  */
+@ParameterizedClass(name = "seed {0}")
+@MethodSource("listSeeds")
 class ExecutorEquivalenceTest {
     private static final int SMALL_CACHE_BYTES = 100_000;
     private static final int SEARCH_COUNT = Integer.getInteger("searchCount", 400);
 
-    private final Random random = new Random(Long.getLong("seed", 1));
-    private final RandomShards shards = new RandomShards(random);
-    private final RandomSearches searches = new RandomSearches(random);
+    private final Random random;
+    private final RandomShards shards;
+    private final RandomSearches searches;
     private final SegmentCache disabledCache = createCache(0);
     private final SegmentCache smallCache = createCache(SMALL_CACHE_BYTES);
     private final SegmentCache largeCache = createCache(1 << 30);
@@ -38,7 +44,15 @@ class ExecutorEquivalenceTest {
     private long scoreCount;
     private long roundedScoreCount;
 
-    ExecutorEquivalenceTest() throws IOException {}
+    ExecutorEquivalenceTest(int seed) throws IOException {
+        random = new Random(seed);
+        shards = new RandomShards(random);
+        searches = new RandomSearches(random);
+    }
+
+    static IntStream listSeeds() {
+        return TestSeeds.listSeeds(1, 1);
+    }
 
     @AfterEach
     void closeShards() throws IOException {

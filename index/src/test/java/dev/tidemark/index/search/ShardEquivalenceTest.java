@@ -10,6 +10,7 @@ import dev.tidemark.index.search.execution.AccessMethod;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.view.ShardView;
+import dev.tidemark.testkit.TestSeeds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,8 +47,7 @@ class ShardEquivalenceTest {
     }
 
     static IntStream listSeeds() {
-        return IntStream.iterate(Integer.getInteger("seed", 0), seed -> seed + 1)
-                .limit(Integer.getInteger("seedCount", 2));
+        return TestSeeds.listSeeds(0, 2);
     }
 
     @ParameterizedTest

@@ -1,13 +1,14 @@
 package dev.tidemark.index.simulation;
 
 import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.testkit.TestSeeds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,10 +17,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomFaultTest {
     private static final int FAULT_COUNT = 16;
 
-    /** The system properties {@code firstSeed} and {@code seedCount} select a longer run. */
-    static LongStream listSeeds() {
-        long firstSeed = Long.getLong("firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 5));
+    static IntStream listSeeds() {
+        return TestSeeds.listSeeds(1, 5);
     }
 
     @ParameterizedTest(name = "seed {0}")
