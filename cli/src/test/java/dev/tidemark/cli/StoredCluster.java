@@ -34,7 +34,8 @@ final class StoredCluster {
             List.of("stored-cluster-4.zip", "stored-cluster-0.4.0.zip", "stored-cluster-0.5.0.zip", CURRENT_ARCHIVE);
 
     /** The archives with {@link #PRODUCT_INDEX}. */
-    static final List<String> PRODUCT_ARCHIVES = List.of("stored-cluster-0.4.0.zip", "stored-cluster-0.5.0.zip", CURRENT_ARCHIVE);
+    static final List<String> PRODUCT_ARCHIVES =
+            List.of("stored-cluster-0.4.0.zip", "stored-cluster-0.5.0.zip", CURRENT_ARCHIVE);
 
     static final String BACKUP_DIRECTORY = "backup";
 

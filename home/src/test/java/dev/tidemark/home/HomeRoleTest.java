@@ -324,7 +324,10 @@ class HomeRoleTest {
     @Test
     void flushesTheStoreOnlyAfterTheChannelHasSyncedItsLog() throws Exception {
         String leader = callLeader(new GetReplicationRequest(), true).leaderNode();
-        String follower = LOG_NODES.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+        String follower = LOG_NODES.stream()
+                .filter(node -> !node.equals(leader))
+                .findFirst()
+                .orElseThrow();
         Object role = resourcesByNode.get(follower).getFirst();
         DocumentStore store = (DocumentStore) readField(role, "store");
         CompletableFuture<Void> channelResumed = new CompletableFuture<>();

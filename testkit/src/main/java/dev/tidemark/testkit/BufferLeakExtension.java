@@ -27,7 +27,9 @@ public final class BufferLeakExtension implements AfterAllCallback {
     public void afterAll(ExtensionContext context) throws InterruptedException {
         List<String> reports = pollLeakReports();
         if (!reports.isEmpty()) {
-            throw new AssertionError("a ByteBuf was not released; -Dleak.detection.level=paranoid adds its recent accesses:" + String.join("\n", reports));
+            throw new AssertionError(
+                    "a ByteBuf was not released; -Dleak.detection.level=paranoid adds its recent accesses:"
+                            + String.join("\n", reports));
         }
     }
 
@@ -35,10 +37,13 @@ public final class BufferLeakExtension implements AfterAllCallback {
     static List<String> pollLeakReports() throws InterruptedException {
         ReferenceQueue<Object> queue = new ReferenceQueue<>();
         Reference<Object> sentinel = new PhantomReference<>(new Object(), queue);
-        System.gc();
-        // The JVM enqueues Netty's references in the same pass as the sentinel.
-        queue.remove();
-        Reference.reachabilityFence(sentinel);
+        try {
+            System.gc();
+            // The JVM enqueues Netty's references in the same pass as the sentinel.
+            queue.remove();
+        } finally {
+            Reference.reachabilityFence(sentinel);
+        }
         // Netty reports leaks only during an allocation.
         ByteBufAllocator.DEFAULT.directBuffer(1).release();
         List<String> reports = new ArrayList<>();

@@ -17,7 +17,8 @@ public final class TestSeeds {
     public static IntStream listSeeds(int firstSeed, int seedCount) {
         Integer selectedSeed = Integer.getInteger("seed");
         int start = selectedSeed == null ? firstSeed : selectedSeed;
-        IntStream seeds = IntStream.range(start, start + Integer.getInteger("seedCount", selectedSeed == null ? seedCount : 1));
+        IntStream seeds =
+                IntStream.range(start, start + Integer.getInteger("seedCount", selectedSeed == null ? seedCount : 1));
         if (selectedSeed != null || System.getenv("CI") != null) {
             return seeds;
         }

@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -355,7 +354,8 @@ class HttpServerTest {
     @Test
     void reservesTheMemoryForFormattingAResponse() throws IOException {
         startServer(Map.of(
-                "http.memory_ratio", String.format(Locale.ROOT, "%.9f", 4e6 / Runtime.getRuntime().maxMemory())));
+                "http.memory_ratio",
+                String.format(Locale.ROOT, "%.9f", 4e6 / Runtime.getRuntime().maxMemory())));
         String body = "{\"a\":\"" + "x".repeat(1_000_000) + "\"}";
 
         assertThat(connection.execute("POST /_echo", body).status()).isEqualTo(200);

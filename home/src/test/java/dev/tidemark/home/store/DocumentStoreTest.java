@@ -301,7 +301,8 @@ class DocumentStoreTest {
             byte[] source = new byte[100_000];
             random.nextBytes(source);
             sourcesBySeqNo.put(++seqNo, source);
-            store.writeUpdates(List.of(createUpdate(List.of(new DocumentRecord.Put(seqNo, INDEX_ID, key.id(), sourcesBySeqNo.size(), source)))));
+            store.writeUpdates(List.of(createUpdate(
+                    List.of(new DocumentRecord.Put(seqNo, INDEX_ID, key.id(), sourcesBySeqNo.size(), source)))));
         };
         replaceDocument.run();
         flushStore();

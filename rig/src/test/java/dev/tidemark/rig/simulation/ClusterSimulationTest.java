@@ -8,9 +8,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ClusterSimulationTest {
-    private static final int SEED_COUNT = 1_000;
-    private static final int LOG_REGIONS_SEED_COUNT = 150;
-    private static final int ZONES_SEED_COUNT = 100;
+    /** {@code bin/test --quick} lowers it. */
+    private static final int SEED_PERCENT = Integer.getInteger("simulation.seed.percent", 100);
+
+    private static final int SEED_COUNT = 1_000 * SEED_PERCENT / 100;
+    private static final int LOG_REGIONS_SEED_COUNT = 150 * SEED_PERCENT / 100;
+    private static final int ZONES_SEED_COUNT = 100 * SEED_PERCENT / 100;
 
     @Test
     void keepsInvariantsAndConvergesForFixedSeeds() {

@@ -25,7 +25,12 @@ import org.junit.jupiter.api.Test;
 /** The point of region {@code eu} passes a cutover to a shard that has held no tick. */
 class CutoverCheckerTest {
     private static final String VIOLATION = "has held no tick since its cutover";
-    private static final IndexMetadata OTHER_INDEX = new IndexMetadata(2, "shops", List.of(new Generation(1, 2, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of())), Map.of("eu", 1), null);
+    private static final IndexMetadata OTHER_INDEX = new IndexMetadata(
+            2,
+            "shops",
+            List.of(new Generation(1, 2, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of())),
+            Map.of("eu", 1),
+            null);
 
     private final Simulation simulation = new Simulation(1);
     private final Topology topology = Scenario.createFromSeed(1).topology();
