@@ -347,7 +347,8 @@ public final class SimulatedChannel {
                 endpoint,
                 context.loop(),
                 context.random(),
-                context.metrics());
+                context.metrics(),
+                context.resources());
     }
 
     private Executor createDiskExecutor(RoleContext context) {

@@ -6,6 +6,7 @@ import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.resources.ThreadResources;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.ThreadEventLoop;
@@ -15,6 +16,7 @@ import dev.tidemark.home.HomeRole;
 import dev.tidemark.index.IndexRole;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.SendBatch;
 import dev.tidemark.transport.TopologyGossip;
 import dev.tidemark.transport.netty.NettyTransport;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -63,6 +65,13 @@ final class Node implements AutoCloseable {
         MetricsService metricsService = new MetricsService();
         resources.push(metricsService);
 
+        ThreadResources nodeResources = new ThreadResources(
+                spec.roles(),
+                config.settings(),
+                metrics,
+                ThreadResources.Machine.ofProcess(spec.roles()),
+                SendBatch::runBatched);
+        resources.push(nodeResources);
         Disk disk = new FileDisk(dataDirectory);
         Membership membership = TopologyGossip.loadMembership(disk, config.topology(), spec.name());
         membership.setCatalogListener(Schema::retainSchemas);
@@ -76,7 +85,14 @@ final class Node implements AutoCloseable {
             // Epoch and member ids come from this generator, so two processes must not share a seed.
             SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
             return new RoleContext(
-                    spec, membership, config.settings(), transport.getEndpoint(role), loop, random, metrics);
+                    spec,
+                    membership,
+                    config.settings(),
+                    transport.getEndpoint(role),
+                    loop,
+                    random,
+                    metrics,
+                    nodeResources);
         };
         if (spec.hasRole(Role.LOG)) {
             resources.push(() -> Thread.sleep(REFUSAL_PERIOD));

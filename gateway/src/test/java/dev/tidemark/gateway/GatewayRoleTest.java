@@ -20,6 +20,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.resources.ThreadResources;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.gateway.RawConnection.Response;
 import dev.tidemark.gateway.read.FreshnessDemand;
@@ -129,6 +130,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     }
 
     private void connectGateway(RoleContext simulated) throws IOException {
+        SimpleMeterRegistry metrics = new SimpleMeterRegistry();
         context = new RoleContext(
                 simulated.node(),
                 simulated.membership(),
@@ -136,7 +138,8 @@ class GatewayRoleTest implements HomeClient, RegionReader {
                 simulated.endpoint(),
                 loop,
                 simulated.random(),
-                new SimpleMeterRegistry());
+                metrics,
+                new ThreadResources(simulated.node().roles(), simulated.settings(), metrics));
         gateway = new GatewayRole(context, this, this);
         connection = new RawConnection(gateway.getPort());
     }

@@ -22,6 +22,7 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.resources.ThreadResources;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.backup.LogNodeContents;
@@ -544,7 +545,14 @@ class HomeRoleTest {
         ThreadEventLoop loop = new ThreadEventLoop(node);
         resourcesByNode.put(node, new ArrayDeque<>(List.of(loop, transport)));
         return new RoleContext(
-                spec, membership, nodeSettings, transport.getEndpoint(role), loop, new SplittableRandom(), metrics);
+                spec,
+                membership,
+                nodeSettings,
+                transport.getEndpoint(role),
+                loop,
+                new SplittableRandom(),
+                metrics,
+                ThreadResources.createStandalone());
     }
 
     private static Topology createTopology() throws IOException {

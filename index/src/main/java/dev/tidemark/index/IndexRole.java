@@ -8,18 +8,17 @@ import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.resources.NodeResources;
+import dev.tidemark.core.resources.WorkClass;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.settings.IndexSettings;
-import dev.tidemark.core.settings.SearchSettings;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.lucene.PageLoader;
 import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
-import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.KernelStatistics;
-import dev.tidemark.index.runtime.ReadQueue;
 import dev.tidemark.index.search.ShardSearchService;
 import dev.tidemark.index.verify.ReplicaVerifyService;
 import dev.tidemark.index.view.ShardView;
@@ -32,6 +31,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,7 +48,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private static final Duration MAX_WARM_UP_WAIT = Duration.ofSeconds(3);
 
     private final long startNanos = System.nanoTime();
-    private final CpuScheduler scheduler;
+    private final NodeResources resources;
     private final ExecutorService positionExecutor = DiskThreads.createExecutor("index-position-disk-");
     private final CompletableFuture<Void> warmedUp = new CompletableFuture<>();
     private final LuceneNodeStorage storage;
@@ -61,51 +61,50 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private volatile DiskUsage diskUsage = new DiskUsage(0, 0, 0);
 
     private IndexRole(RoleContext context, Path directory) throws IOException {
-        scheduler = createScheduler(context);
-        Executor diskExecutor = scheduler.getStorageExecutor();
+        resources = context.resources();
+        Executor diskExecutor = resources.getExecutor(WorkClass.STORAGE);
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
-        storage = new LuceneNodeStorage(directory, metrics, context.getHeapBudget());
+        searchService = new ShardSearchService(context, this, new FileDisk(directory));
+        storage = new LuceneNodeStorage(
+                directory,
+                metrics,
+                resources,
+                new LuceneNodeStorage.ReadOptions(
+                        context.settings().get(IndexSettings.BLOCK_VERIFICATION_INTERVAL),
+                        List.of(searchService.getPathService().getManager()),
+                        searchService::warmSegments));
         diskProbe = new DiskProbe(directory);
-        storage.setTaskRunner(scheduler);
-        storage.setVerificationInterval(context.settings().get(IndexSettings.BLOCK_VERIFICATION_INTERVAL));
-        scheduler.setQuantumListener(storage::expireOldVerifications);
         context.loop()
                 .schedulePeriodically(
                         PageLoader.SAMPLING_INTERVAL,
                         () -> PageLoader.observeDiskReads(KernelStatistics.readDiskReadBytes()));
         RelayChannelClient channel = RelayChannelClient.start(context);
-        NodeServices services = new NodeServices(
-                context, storage, channel, new BackfillClient(context)::fetchFromHome, scheduler, metrics);
+        NodeServices services =
+                new NodeServices(context, storage, channel, new BackfillClient(context)::fetchFromHome, metrics);
         replicas = new ReplicaManager(
                 services,
                 storage.listShards(),
                 listener -> RelayRegionLink.start(
-                                context,
-                                new FileDisk(directory.resolve("read-point")),
-                                positionExecutor,
-                                channel::isReceiving,
-                                view -> {
-                                    channel.observeView(view);
-                                    storage.setWritesNewFormats(
-                                            view.latestCatalog().supports(ClusterVersion.V0_4));
-                                    // The manager opens and reports no replica before its first view. Views repeat.
-                                    if (warmedUp.isDone()
-                                            || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
-                                        listener.accept(view);
-                                    }
-                                })
-                        .reportSearchDelay(scheduler.getReadQueue()::getRecentDelayMicros)
-                        .reportDiskUsage(() -> diskUsage.withFailed(diskUsage.failed() || diskProbe.hasFailed())));
+                        context,
+                        new FileDisk(directory.resolve("read-point")),
+                        positionExecutor,
+                        channel::isReceiving,
+                        () -> diskUsage.withFailed(diskUsage.failed() || diskProbe.hasFailed()),
+                        view -> {
+                            channel.observeView(view);
+                            storage.setWritesNewFormats(view.latestCatalog().supports(ClusterVersion.V0_4));
+                            // The manager opens and reports no replica before its first view. Views repeat.
+                            if (warmedUp.isDone() || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
+                                listener.accept(view);
+                            }
+                        }));
         pollDiskUsage(context, diskExecutor);
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
         ShardStatsService statsService = new ShardStatsService(replicas, storage, diskExecutor);
         context.endpoint()
                 .onRequest(
                         ShardStatsRequest.class, context.loop(), (_, request) -> statsService.measureShards(request));
-        searchService = ShardSearchService.start(context, this, scheduler);
-        searchService.getPathService().openProfileFile(new FileDisk(directory));
-        storage.addDerivedIndex(searchService.getPathService().getManager());
-        storage.setSegmentWarmer(searchService::warmSegments);
+        searchService.registerHandlers();
         diskExecutor.execute(() -> {
             try {
                 WarmUp.warmUpNode(directory.resolve("warm-up"), searchService::warmUpSearch);
@@ -141,7 +140,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         shard,
                         tick.layout(),
                         (LuceneSnapshot) tick.held().snapshot(),
-                        task -> scheduler.getExecutors(shard).live().execute(() -> closeFiles(shard, task))));
+                        task -> resources.submitTask(WorkClass.APPLY, shard, () -> closeFiles(shard, task))));
     }
 
     private void closeFiles(ShardId shard, Runnable closer) {
@@ -178,17 +177,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         replicas.closeReplicas()
                 .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
-        scheduler.close();
         positionExecutor.shutdown();
         diskProbe.close();
-    }
-
-    /** Creates the scheduler of a node's settings and cores. */
-    public static CpuScheduler createScheduler(RoleContext context) {
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        int threadCount = context.settings().get(SearchSettings.THREAD_COUNT);
-        ReadQueue.Limits limits = new ReadQueue.Limits(
-                threadCount > 0 ? threadCount : coreCount, context.settings().get(SearchSettings.QUEUE_SIZE));
-        return new CpuScheduler(context.loop(), coreCount, limits, context.metrics());
     }
 }

@@ -153,7 +153,8 @@ public final class ShapedLink {
                 new ShapedEndpoint(context, context.endpoint(), local),
                 context.loop(),
                 context.random(),
-                context.metrics());
+                context.metrics(),
+                context.resources());
     }
 
     private Deque<Transfer> selectConnection(String host, String destination, Lane lane) {

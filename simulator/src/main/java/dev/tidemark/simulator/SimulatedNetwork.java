@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,7 @@ public final class SimulatedNetwork {
     private long wanDelayNanos = Duration.ofMillis(60).toNanos();
     private boolean detectsSilence = true;
     private MessageFaults faults = MessageFaults.NONE;
+    private final Map<String, SimulatedResources> resourcesByNode = new HashMap<>();
     private BiPredicate<String, String> blocked = (_, _) -> false;
     private Set<String> firewalledNodes = Set.of();
 
@@ -88,10 +90,21 @@ public final class SimulatedNetwork {
 
     /** Starts {@code role} on {@code node}: in the node's process, or in a new one if that was killed. */
     public RoleContext startRole(String node, Role role, Settings settings) {
+        if (loops.containsKey(node) && getProcess(node).isKilled()) {
+            resourcesByNode.remove(node);
+        }
         Simulation.ProcessLoop loop = loops.compute(
                 node, (_, current) -> current == null || current.isKilled() ? simulation.createLoop(node) : current);
         SimulatedEndpoint endpoint = new SimulatedEndpoint(new Address(node, role), loop);
         endpoints.put(endpoint.address, endpoint);
+        SimulatedResources resources = resourcesByNode.computeIfAbsent(
+                node,
+                _ -> new SimulatedResources(
+                        loop,
+                        topology.getNode(node).roles(),
+                        settings,
+                        new CompositeMeterRegistry(),
+                        SimulatedResources.DEFAULT_CORE_COUNT));
         return new RoleContext(
                 topology.getNode(node),
                 new Membership(topology),
@@ -99,7 +112,13 @@ public final class SimulatedNetwork {
                 endpoint,
                 loop,
                 new SplittableRandom(simulation.getRandom().nextLong()),
-                new CompositeMeterRegistry());
+                new CompositeMeterRegistry(),
+                resources);
+    }
+
+    /** Returns the resources of the current process of {@code node}. */
+    public SimulatedResources getResources(String node) {
+        return Objects.requireNonNull(resourcesByNode.get(node), node);
     }
 
     /** Returns the process of {@code node}, to pause, resume or kill it. */

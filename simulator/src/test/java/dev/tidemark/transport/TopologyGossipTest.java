@@ -605,7 +605,8 @@ class TopologyGossipTest {
                 base.endpoint(),
                 base.loop(),
                 base.random(),
-                base.metrics());
+                base.metrics(),
+                base.resources());
     }
 
     private static Catalog createCatalog(long seqNo, long epochId, Topology topology) {

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.resources.NodeResources;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.HeapBudget;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,6 +15,7 @@ import java.util.random.RandomGenerator;
  *
  * @param loop the role's event loop
  * @param random for use on {@code loop} only
+ * @param resources shared by the roles of the node
  */
 public record RoleContext(
         NodeSpec node,
@@ -22,7 +24,8 @@ public record RoleContext(
         Endpoint endpoint,
         EventLoop loop,
         RandomGenerator random,
-        MeterRegistry metrics) {
+        MeterRegistry metrics,
+        NodeResources resources) {
 
     /** Returns whether {@code nodeName} is a known node of this node's region. */
     public boolean isInRegion(String nodeName) {
@@ -33,7 +36,7 @@ public record RoleContext(
     }
 
     public HeapBudget getHeapBudget() {
-        return HeapBudget.computeBudget(node.roles());
+        return resources.getMemory().getHeapBudget();
     }
 
     public Topology getTopology() {

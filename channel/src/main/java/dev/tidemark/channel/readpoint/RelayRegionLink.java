@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +40,7 @@ public final class RelayRegionLink implements RegionLink {
     private final ServedPositionStore served;
     private final long processId;
 
-    private volatile LongSupplier searchDelayMicros = () -> 0;
-    private volatile Supplier<@Nullable DiskUsage> diskUsage = () -> null;
+    private final Supplier<@Nullable DiskUsage> diskUsage;
 
     // Guarded by this.
     private final Map<ShardId, ReplicaStatus> replicas = new LinkedHashMap<>();
@@ -65,11 +63,13 @@ public final class RelayRegionLink implements RegionLink {
             Disk disk,
             Executor diskExecutor,
             BooleanSupplier isReceiving,
+            Supplier<@Nullable DiskUsage> diskUsage,
             Consumer<View> listener) {
         served = new ServedPositionStore(context.loop(), disk, diskExecutor);
         this.context = context;
         this.listener = listener;
         this.isReceiving = isReceiving;
+        this.diskUsage = diskUsage;
         catalogs = new CatalogCache(context);
         processId = context.random().nextLong();
         startNanos = context.loop().getNanoTime();
@@ -83,14 +83,16 @@ public final class RelayRegionLink implements RegionLink {
      *
      * @param diskExecutor has no other work, whose delay would count as a hung disk
      * @param isReceiving tells, on the loop, whether records can reach this node
+     * @param diskUsage must not block
      */
     public static RelayRegionLink start(
             RoleContext context,
             Disk disk,
             Executor diskExecutor,
             BooleanSupplier isReceiving,
+            Supplier<@Nullable DiskUsage> diskUsage,
             Consumer<View> listener) {
-        RelayRegionLink link = new RelayRegionLink(context, disk, diskExecutor, isReceiving, listener);
+        RelayRegionLink link = new RelayRegionLink(context, disk, diskExecutor, isReceiving, diskUsage, listener);
         context.loop().schedulePeriodically(LivenessTimeouts.POLL_INTERVAL, link::sendReport);
         new RegionStatusPoller(context, Integer.MAX_VALUE, status -> {
                     link.regionStatus = status;
@@ -98,18 +100,6 @@ public final class RelayRegionLink implements RegionLink {
                 })
                 .startPolling();
         return link;
-    }
-
-    /** Adds the node's search queue delay to each report, and returns this link. */
-    public RelayRegionLink reportSearchDelay(LongSupplier delayMicros) {
-        searchDelayMicros = delayMicros;
-        return this;
-    }
-
-    /** Adds the result of {@code usage}, which must not block, to each report, and returns this link. */
-    public RelayRegionLink reportDiskUsage(Supplier<@Nullable DiskUsage> usage) {
-        diskUsage = usage;
-        return this;
     }
 
     @Override
@@ -156,7 +146,7 @@ public final class RelayRegionLink implements RegionLink {
                     .toList();
         }
         sequence++;
-        long delayMicros = searchDelayMicros.getAsLong();
+        long delayMicros = context.resources().getLoadState().searchDelayMicros();
         boolean canProgress = isReceiving.getAsBoolean() && !served.isDiskHung();
         long nowNanos = context.loop().getNanoTime();
         for (String relay :

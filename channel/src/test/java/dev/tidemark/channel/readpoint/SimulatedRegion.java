@@ -208,12 +208,12 @@ final class SimulatedRegion {
     void startIndexNode(String name) {
         RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
         RegionLink link = RelayRegionLink.start(
-                        context,
-                        indexDisks.computeIfAbsent(name, _ -> new SimulatedDisk()),
-                        Runnable::run,
-                        () -> true,
-                        view -> views.put(name, view))
-                .reportDiskUsage(() -> new DiskUsage(0, 0, 0, failedDiskNodes.contains(name)));
+                context,
+                indexDisks.computeIfAbsent(name, _ -> new SimulatedDisk()),
+                Runnable::run,
+                () -> true,
+                () -> new DiskUsage(0, 0, 0, failedDiskNodes.contains(name)),
+                view -> views.put(name, view));
         context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 60)), () -> {
             streamReceivedCatalogs().forEach(context.membership()::observeCatalog);
             if (!stalledIndexNodes.contains(name)) {

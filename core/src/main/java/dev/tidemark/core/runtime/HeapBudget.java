@@ -100,7 +100,7 @@ public record HeapBudget(long heapBytes, double scale) {
         return computeBudget(PROCESS_HEAP_BYTES, roles);
     }
 
-    static HeapBudget computeBudget(long heapBytes, Collection<Role> roles) {
+    public static HeapBudget computeBudget(long heapBytes, Collection<Role> roles) {
         double availableBytes = MAX_TOTAL_SHARE * heapBytes;
         double scalableBytes = 0;
         for (FixedPool pool : FixedPool.values()) {

@@ -1,7 +1,7 @@
 package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.runtime.HeapPressure;
+import dev.tidemark.core.resources.HeapPressure;
 import dev.tidemark.core.settings.GatewaySettings;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.runtime.HeapPressure;
+import dev.tidemark.core.resources.HeapPressure;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -214,7 +214,8 @@ final class SimulatedReadRegion {
                 endpoint,
                 context.loop(),
                 context.random(),
-                context.metrics());
+                context.metrics(),
+                context.resources());
     }
 
     void pauseNode(String node, Duration duration) {

@@ -2,7 +2,7 @@ package dev.tidemark.gateway.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.runtime.HeapPressure;
+import dev.tidemark.core.resources.HeapPressure;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 

@@ -23,6 +23,7 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.resources.ThreadResources;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadPoint;
@@ -32,7 +33,6 @@ import dev.tidemark.gateway.read.ReadSession.NodeRequest;
 import dev.tidemark.gateway.read.ReadSession.NodeResponse;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.read.RoundLimits;
-import dev.tidemark.index.IndexRole;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.paths.AccessPathManager;
@@ -48,6 +48,7 @@ import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.protocol.shard.PointInTimeRequest;
 import dev.tidemark.protocol.shard.ShardSearchRequest;
+import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.Address;
@@ -131,6 +132,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     private final LocalEndpoint endpoint = new LocalEndpoint();
     private final ThreadEventLoop loop;
     private final ShardSearchService service;
+    private final ThreadResources resources;
 
     /** Applies {@code puts} in order, in segments whose sizes depend on {@code segmentSeed}. */
     SearchFixture(String definition, List<Put> puts, long segmentSeed, Map<String, String> settings)
@@ -161,6 +163,8 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 Settings.DEFAULTS);
         RoleContext simulated =
                 new SimulatedNetwork(new Simulation(0), topology).startRole("eu-1", Role.INDEX, new Settings(settings));
+        metrics = new SimpleMeterRegistry();
+        resources = new ThreadResources(List.of(Role.INDEX), simulated.settings(), metrics);
         context = new RoleContext(
                 simulated.node(),
                 simulated.membership(),
@@ -168,9 +172,10 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 endpoint,
                 loop,
                 random,
-                new SimpleMeterRegistry());
-        metrics = context.metrics();
-        service = ShardSearchService.start(context, this, IndexRole.createScheduler(context));
+                metrics,
+                resources);
+        service = new ShardSearchService(context, this, new SimulatedDisk());
+        service.registerHandlers();
         forceAccessPaths();
         for (int shardNumber = 0; shardNumber < layout.shardCount(); shardNumber++) {
             HashRange range = HashRange.ofShard(shardNumber, layout.shardCount());
@@ -485,6 +490,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     @Override
     public void close() {
         service.close();
+        resources.close();
         loop.close();
         storages.forEach(ShardStorage::close);
         try {

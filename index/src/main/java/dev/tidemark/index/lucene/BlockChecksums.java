@@ -1,6 +1,6 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,7 +46,7 @@ public final class BlockChecksums {
         byte[] buffer = BUFFER.get();
         CRC32 fileChecksum = new CRC32();
         for (int block = 0; block < checksums.length; block++) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             checksums[block] = computeChecksum(block, buffer);
             // The footer ends with the checksum of the bytes that precede it.
             long remainingBytes = file.length() - Long.BYTES - ((long) block << BLOCK_SHIFT);

@@ -1,10 +1,10 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.BackgroundTasks;
-import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.index.store.MissingContentException;
 import dev.tidemark.index.store.ShardWriter;
@@ -84,7 +84,7 @@ final class BufferedIndex {
     /** Waits for the previous flush if the buffer exceeds {@code maxBufferBytes} before that has ended, and for its own if it is {@linkplain OversizedBuffers oversized}. */
     void applyRecord(DocumentRecord record, ShardWriter.Mode mode, boolean limitsSteps, long maxBufferBytes)
             throws IOException {
-        CpuScheduler.yieldCpu();
+        CurrentTask.yieldCpu();
         Location location = mode == ShardWriter.Mode.BACKFILL_ABSENT ? null : findDocument(record.id());
         if (!(record instanceof DocumentRecord.Update update)) {
             replaceDocument(location, record, limitsSteps, maxBufferBytes);
@@ -296,7 +296,7 @@ final class BufferedIndex {
 
     /** Starts a flush without changes. None is running. */
     private void startOpening() {
-        flush = BackgroundTasks.startTask("index-flush", services::runFlush, diskSegments::openReader);
+        flush = services.submitFlush(diskSegments::openReader);
     }
 
     private void startFlush(boolean nextSearchable) throws IOException {
@@ -311,8 +311,7 @@ final class BufferedIndex {
             flushedBuffer = buffer;
             segments.addFirst(buffer);
             buffer = createBuffer(nextSearchable);
-            flush = BackgroundTasks.startTask(
-                    "index-flush", services::runFlush, () -> changes.writeChanges(writer, diskSegments, services));
+            flush = services.submitFlush(() -> changes.writeChanges(writer, diskSegments, services));
         } finally {
             Objects.requireNonNullElse(flush, CompletableFuture.completedFuture(base))
                     .whenComplete((_, _) -> onEnd.run());

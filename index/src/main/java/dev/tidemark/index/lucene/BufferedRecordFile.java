@@ -3,7 +3,7 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersionCodec;
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
@@ -39,7 +39,7 @@ final class BufferedRecordFile {
                 Bits liveDocs = leaf.getLiveDocs();
                 for (int docId = 0; docId < leaf.maxDoc(); docId++) {
                     if (liveDocs == null || liveDocs.get(docId)) {
-                        CpuScheduler.yieldCpu();
+                        CurrentTask.yieldCpu();
                         DocumentRecord.Put put = documents.readPut(docId, 0);
                         output.writeLong(put.seqNo());
                         if (hasUpdates) {
@@ -75,7 +75,7 @@ final class BufferedRecordFile {
             CodecUtil.checksumEntireFile(input);
             int formatVersion = CodecUtil.checkHeader(input, FORMAT_NAME, PLAIN_VERSION, UPDATES_VERSION);
             for (int remainingCount = input.readVInt(); remainingCount > 0; remainingCount--) {
-                CpuScheduler.yieldCpu();
+                CurrentTask.yieldCpu();
                 long seqNo = input.readLong();
                 long contentSeqNo = formatVersion == UPDATES_VERSION ? seqNo - input.readVLong() : seqNo;
                 String id = input.readString();

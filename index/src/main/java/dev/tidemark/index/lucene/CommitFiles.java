@@ -1,6 +1,6 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.updates.UpdateFiles;
 import dev.tidemark.index.updates.UpdateTables;
 import java.io.IOException;
@@ -123,7 +123,7 @@ final class CommitFiles {
         long footerOffset = file.length() - CodecUtil.footerLength();
         byte[] buffer = new byte[(int) Math.min(footerOffset, VERIFICATION_BUFFER_BYTES)];
         while (input.getFilePointer() < footerOffset) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             input.readBytes(buffer, 0, (int) Math.min(buffer.length, footerOffset - input.getFilePointer()));
         }
         CodecUtil.checkFooter(input);

@@ -1,7 +1,7 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.memory.MemoryReader;
-import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.segment.SegmentState;
 import java.io.IOException;
 import java.util.List;
@@ -96,7 +96,7 @@ record Flush(List<SegmentState> diskStates, BufferSegment buffer, SegmentState b
         // The writer refuses a segment that has been merged. A later flush passes the same deletions for its successor.
         while (docIds.nextDoc() != DocIdSetIterator.NO_MORE_DOCS
                 && writer.tryDeleteDocument(segment, docIds.docID()) >= 0) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
         }
     }
 }

@@ -1,6 +1,6 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
@@ -26,7 +26,7 @@ final class IdFilter {
         words = new long[Math.min(segment.maxDoc() / IDS_PER_WORD + 1, MAX_WORD_COUNT)];
         TermsEnum ids = Terms.getTerms(segment, StoredDocuments.ID_FIELD).iterator();
         for (BytesRef id = ids.next(); id != null; id = ids.next()) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             int hash = hashId(id);
             words[getWordIndex(hash)] |= computeMask(hash);
         }

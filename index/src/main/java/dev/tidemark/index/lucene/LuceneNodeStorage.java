@@ -3,13 +3,12 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.config.Role;
+import dev.tidemark.core.resources.NodeResources;
+import dev.tidemark.core.resources.ThreadResources;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
-import dev.tidemark.core.runtime.HeapPressure;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.runtime.TaskRunner;
 import dev.tidemark.index.segment.DerivedIndex;
 import dev.tidemark.index.store.DiskPressure;
 import dev.tidemark.index.store.NodeStorage;
@@ -57,14 +56,14 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final AtomicInteger verificationEpoch = new AtomicInteger();
 
     private final FlushSchedule.RunningFlushes runningFlushes = new FlushSchedule.RunningFlushes();
-    private final List<DerivedIndex.Factory<?>> derivedIndexFactories = new CopyOnWriteArrayList<>();
+    private final List<DerivedIndex.Factory<?>> derivedIndexFactories;
+    private final NodeResources resources;
 
-    private volatile long verificationIntervalNanos = Long.MAX_VALUE;
+    private volatile long verificationIntervalNanos;
     private volatile long lastExpiryNanos = System.nanoTime();
     private volatile BackfillLimits backfillLimits;
     private volatile boolean writesNewFormats = true;
-    private volatile TaskRunner taskRunner = (_, _, action) -> action.run();
-    private volatile SegmentWarmer segmentWarmer = (_, _) -> {};
+    private volatile SegmentWarmer segmentWarmer;
 
     /** Guarded by this. */
     private final List<LuceneWriter> writers = new ArrayList<>();
@@ -72,21 +71,37 @@ public final class LuceneNodeStorage implements NodeStorage {
     /** Guarded by this. */
     private final Set<LuceneShardStorage> openShards = new HashSet<>();
 
-    public LuceneNodeStorage(Path path, IndexMetrics metrics, HeapBudget heap) {
-        this(path, metrics, heap, FileNamingDirectory::new, MappingBudget.readProcessLimit());
+    /**
+     * What a node's reads need of its files.
+     *
+     * @param verificationInterval the time for which a verified block is trusted
+     * @param derivedIndexFactories each gives an index to each disk segment that a writer opens, flushes or merges
+     * @param segmentWarmer receives each segment that is flushed, merged, or opened from a commit
+     */
+    public record ReadOptions(
+            Duration verificationInterval,
+            List<DerivedIndex.Factory<?>> derivedIndexFactories,
+            SegmentWarmer segmentWarmer) {
+        public static final ReadOptions NONE =
+                new ReadOptions(Duration.ofNanos(Long.MAX_VALUE), List.of(), (_, _) -> {});
     }
 
-    /** Creates a storage with the heap budget of a node that has no other role. */
+    public LuceneNodeStorage(Path path, IndexMetrics metrics, NodeResources resources, ReadOptions options) {
+        this(path, metrics, resources, options, FileNamingDirectory::new, MappingBudget.readProcessLimit());
+    }
+
+    /** Creates a storage outside a node, with resources of its own. */
     public LuceneNodeStorage(Path path, IndexMetrics metrics) {
         this(path, metrics, FileNamingDirectory::new);
     }
 
-    /** Creates a storage that opens each of its Lucene directories with {@code directoryFactory}. */
+    /** Creates a storage outside a node that opens each of its Lucene directories with {@code directoryFactory}. */
     public LuceneNodeStorage(Path path, IndexMetrics metrics, IOFunction<Path, Directory> directoryFactory) {
         this(
                 path,
                 metrics,
-                HeapBudget.computeBudget(List.of(Role.INDEX)),
+                ThreadResources.createStandalone(),
+                ReadOptions.NONE,
                 directoryFactory,
                 MappingBudget.readProcessLimit());
     }
@@ -94,24 +109,30 @@ public final class LuceneNodeStorage implements NodeStorage {
     LuceneNodeStorage(
             Path path,
             IndexMetrics metrics,
-            HeapBudget heap,
+            NodeResources resources,
+            ReadOptions options,
             IOFunction<Path, Directory> directoryFactory,
             long maxMappingCount) {
+        this.resources = resources;
+        verificationIntervalNanos = options.verificationInterval().toNanos();
+        derivedIndexFactories = new CopyOnWriteArrayList<>(options.derivedIndexFactories());
+        segmentWarmer = options.segmentWarmer();
+        resources.getScheduler().addQuantumListener(this::expireOldVerifications);
+        HeapBudget heap = resources.getMemory().getHeapBudget();
         mappingBudget = new MappingBudget(maxMappingCount);
         bufferBudgetBytes = heap.getBytes(Pool.LIVE_BUFFERS);
         oversizedBuffers = new OversizedBuffers(
                 bufferBudgetBytes + heap.getBytes(Pool.BACKFILL_BUFFERS),
-                HeapPressure.PROCESS,
-                shards -> taskRunner.setBlockingShards(shards));
-        backfillLimits = BackfillLimits.createLimits(
-                heap.getBytes(Pool.BACKFILL_BUFFERS), Runtime.getRuntime().availableProcessors());
+                resources.getMemory().getHeapPressure(),
+                resources.getScheduler()::setBlockingShards);
+        backfillLimits = BackfillLimits.createLimits(heap.getBytes(Pool.BACKFILL_BUFFERS), resources.getCoreCount());
         this.path = path;
         segmentCopier = new MemorySegmentCopier(this, path.resolve("segment-copy"));
         this.metrics = metrics;
         this.directoryFactory = directoryFactory;
         // Unlike a FileStore, this reports 0 on an error, which must not end a merge that the writer has registered.
         diskBudget = new DiskBudget(
-                Runtime.getRuntime().availableProcessors(),
+                resources.getCoreCount(),
                 this::measureFreeBytes,
                 () -> path.toFile().getTotalSpace());
     }
@@ -204,7 +225,7 @@ public final class LuceneNodeStorage implements NodeStorage {
     }
 
     /** Sets the time after which {@link #expireOldVerifications} takes effect. */
-    public void setVerificationInterval(Duration interval) {
+    void setVerificationInterval(Duration interval) {
         verificationIntervalNanos = interval.toNanos();
     }
 
@@ -218,13 +239,8 @@ public final class LuceneNodeStorage implements NodeStorage {
     }
 
     /** Sets the warmer of each segment that is flushed, merged, or opened from a commit. */
-    public void setSegmentWarmer(SegmentWarmer segmentWarmer) {
+    void setSegmentWarmer(SegmentWarmer segmentWarmer) {
         this.segmentWarmer = segmentWarmer;
-    }
-
-    /** Sets the scheduler of flushes and merges. */
-    public void setTaskRunner(TaskRunner taskRunner) {
-        this.taskRunner = taskRunner;
     }
 
     /** Sets whether the cluster version is at least 0.4. Until then, a peer of release 0.3.0 may copy any commit. */
@@ -249,8 +265,13 @@ public final class LuceneNodeStorage implements NodeStorage {
         return new FlushSchedule(runningFlushes, System::nanoTime, new Random());
     }
 
-    TaskRunner getTaskRunner() {
-        return taskRunner;
+    public NodeResources getResources() {
+        return resources;
+    }
+
+    /** Returns whether the generation of {@code shard} does not serve at this moment. */
+    boolean isBackground(ShardId shard) {
+        return resources.getScheduler().isBackground(shard);
     }
 
     void warmSegments(ShardId shard, List<LeafReader> segments) {

@@ -194,7 +194,7 @@ final class LuceneShardStorage implements ShardStorage {
         checkLayout(commit);
         BufferSegment buffer = new BufferSegment(Schema.of(layout), new Vocabularies(), null);
         try (OversizedBuffers.Meter meter = node.getOversizedBuffers()
-                .openMeter(shard, node.getTaskRunner().isBackground(shard), buffer, node.computeBufferBytes())) {
+                .openMeter(shard, node.isBackground(shard), buffer, node.computeBufferBytes())) {
             LuceneSnapshot snapshot = readCommit(commit, buffer, meter);
             if (!meter.isBufferOversized()) {
                 return snapshot;

@@ -2,7 +2,7 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.index.segment.SegmentState;
@@ -167,7 +167,7 @@ public final class LuceneSnapshot implements Snapshot {
             if (byteCount >= maxBytes && hash != previousHash) {
                 return new Scan(new HashRange(range.start(), hash), documents);
             }
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             previousHash = hash;
             postings = ids.postings(postings, PostingsEnum.NONE);
             while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {

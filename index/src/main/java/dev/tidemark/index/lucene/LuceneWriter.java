@@ -5,12 +5,11 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.resources.WorkClass;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.BackgroundTasks;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.runtime.TaskRunner;
 import dev.tidemark.index.runtime.TaskScope;
-import dev.tidemark.index.runtime.WorkClass;
 import dev.tidemark.index.segment.DerivedIndex;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
@@ -233,7 +232,7 @@ final class LuceneWriter implements ShardWriter {
     public synchronized boolean startFinalMerges() throws IOException {
         // A commit keeps the inputs on disk. Without space for both, the merges follow the deletion of the previous
         // generation.
-        if (!node.getTaskRunner().isBackground(shard) || !node.hasSpaceToReplace(path)) {
+        if (!node.isBackground(shard) || !node.hasSpaceToReplace(path)) {
             return false;
         }
         finishLoad();
@@ -246,7 +245,7 @@ final class LuceneWriter implements ShardWriter {
 
     @Override
     public synchronized boolean pollFinalMerges() throws IOException {
-        if (mergePolicy.hasFinalMerges() && node.getTaskRunner().isBackground(shard)) {
+        if (mergePolicy.hasFinalMerges() && node.isBackground(shard)) {
             getIndex().pollNewSegments();
             return false;
         }
@@ -344,23 +343,20 @@ final class LuceneWriter implements ShardWriter {
 
     private void runMerge(MergePolicy.OneMerge merge, TaskScope.Action action) throws IOException {
         long byteCount = merge.estimatedMergeBytes;
-        TaskRunner runner = node.getTaskRunner();
         try (DiskBudget.Reservation _ = byteCount < DiskBudget.MIN_RESERVED_BYTES
                 ? () -> {}
-                : node.getDiskBudget().reserveBytes(byteCount, () -> runner.isBackground(shard), merge::isAborted)) {
-            if (byteCount >= DiskBudget.EXCLUSIVE_MERGE_BYTES) {
-                runner.runLargeMerge(shard, action);
-            } else {
-                // If these merges yielded, segments would accumulate and make the searches still more costly.
-                runTask(action);
-            }
+                : node.getDiskBudget().reserveBytes(byteCount, () -> node.isBackground(shard), merge::isAborted)) {
+            // If the smaller merges yielded, segments would accumulate and make the searches still more costly.
+            WorkClass workClass =
+                    byteCount >= DiskBudget.EXCLUSIVE_MERGE_BYTES ? WorkClass.LARGE_MERGE : getFlushClass();
+            node.getResources().runTask(workClass, shard, action::run);
         }
         finishedMergeCount.incrementAndGet();
     }
 
     /** The flushes and merges of a backfill have its priority. */
-    private void runTask(TaskScope.Action action) throws IOException {
-        node.getTaskRunner().runTask(shard, backfilling ? WorkClass.MAINTENANCE : WorkClass.APPLY, action);
+    private WorkClass getFlushClass() {
+        return backfilling ? WorkClass.MAINTENANCE : WorkClass.FLUSH;
     }
 
     private Closeable registerUpdateFile(String fileName) {
@@ -482,18 +478,26 @@ final class LuceneWriter implements ShardWriter {
         @Override
         public void runFlush(TaskScope.Action flush) throws IOException {
             node.getDiskBudget().checkFlush(segmentBytes);
-            runTask(flush);
+            node.getResources().runTask(getFlushClass(), shard, flush::run);
+        }
+
+        @Override
+        public <T> CompletableFuture<T> submitFlush(IOSupplier<T> flush) {
+            return BackgroundTasks.startTask(node.getResources().getExecutor(getFlushClass(), shard), () -> {
+                node.getDiskBudget().checkFlush(segmentBytes);
+                return flush.get();
+            });
         }
 
         @Override
         public OversizedBuffers.Meter openMeter(BufferSegment buffer, long maxBufferBytes) {
-            boolean yielding = backfilling || node.getTaskRunner().isBackground(shard);
+            boolean yielding = backfilling || node.isBackground(shard);
             return node.getOversizedBuffers().openMeter(shard, yielding, buffer, maxBufferBytes);
         }
 
         @Override
         public void requestMerges() {
-            Thread.ofPlatform().name("index-merge-selection").daemon().start(() -> {
+            node.getResources().submitTask(WorkClass.BLOCKING, () -> {
                 try {
                     writer.maybeMerge();
                 } catch (IOException | IllegalStateException e) {
@@ -505,12 +509,9 @@ final class LuceneWriter implements ShardWriter {
 
         @Override
         public CompletableFuture<UpdateTable> submitMerge(boolean freesHeap, IOSupplier<UpdateTable> task) {
-            return BackgroundTasks.startTask(
-                    "index-update-merge",
-                    freesHeap
-                            ? this::runFlush
-                            : action -> node.getTaskRunner().runTask(shard, WorkClass.MAINTENANCE, action),
-                    task);
+            return freesHeap
+                    ? submitFlush(task)
+                    : BackgroundTasks.startTask(node.getResources().getExecutor(WorkClass.MAINTENANCE, shard), task);
         }
 
         @Override

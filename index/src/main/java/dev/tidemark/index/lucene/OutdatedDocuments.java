@@ -2,7 +2,7 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
@@ -40,7 +40,7 @@ final class OutdatedDocuments {
                 StoredDocuments documents = new StoredDocuments(leaf);
                 Bits liveDocs = leaf.getLiveDocs();
                 for (int docId = 0; docId < leaf.maxDoc(); docId++) {
-                    CpuScheduler.yieldCpu();
+                    CurrentTask.yieldCpu();
                     if (liveDocs == null || liveDocs.get(docId)) {
                         DocumentRecord.Put put = documents.readPut(docId, 0);
                         if (schema.getLimits().requiresReindexing(put, state.unindexedDocumentError() != null)) {

@@ -1,7 +1,7 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.runtime.HeapPressure;
+import dev.tidemark.core.resources.HeapPressure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
-import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.mapping.Schema;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -167,7 +167,7 @@ final class SegmentLoader {
 
         private void indexBatch(Batch batch) throws IOException {
             for (DocumentRecord.Put put : batch.puts()) {
-                CpuScheduler.yieldCpu();
+                CurrentTask.yieldCpu();
                 addDocument(put, batch);
             }
             if (buffer != null) {

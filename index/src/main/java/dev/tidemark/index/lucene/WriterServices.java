@@ -8,8 +8,10 @@ import dev.tidemark.index.updates.UpdateFiles;
 import dev.tidemark.index.updates.UpdateStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.IOSupplier;
 
 /** What the segments of one shard's writer need of their node. Thread-safe. */
 interface WriterServices extends UpdateStore.Scheduler {
@@ -20,6 +22,9 @@ interface WriterServices extends UpdateStore.Scheduler {
 
     /** Runs {@code flush} on the calling thread, or throws if the disk is almost full. */
     void runFlush(TaskScope.Action flush) throws IOException;
+
+    /** As {@link #runFlush}, on a thread of its own. */
+    <T> CompletableFuture<T> submitFlush(IOSupplier<T> flush);
 
     /** See {@link OversizedBuffers#openMeter}. */
     OversizedBuffers.Meter openMeter(BufferSegment buffer, long maxBufferBytes);

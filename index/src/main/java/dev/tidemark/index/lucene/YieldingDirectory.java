@@ -1,6 +1,6 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import java.io.IOException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FilterDirectory;
@@ -21,7 +21,7 @@ final class YieldingDirectory extends FilterDirectory {
         limiter = new RateLimiter() {
             @Override
             public long pause(long byteCount) {
-                CpuScheduler.yieldCpu();
+                CurrentTask.yieldCpu();
                 return 0;
             }
 

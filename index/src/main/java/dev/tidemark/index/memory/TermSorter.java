@@ -1,6 +1,6 @@
 package dev.tidemark.index.memory;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -67,7 +67,7 @@ public final class TermSorter extends StringSorter {
         int[] targetIds = new int[termIds.length];
         long[] targetPrefixes = new long[termIds.length];
         for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             int[] sourceIds = termIds;
             long[] sourcePrefixes = prefixes;
             int[] starts = new int[BUCKET_COUNT + 1];

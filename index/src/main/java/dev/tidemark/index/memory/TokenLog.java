@@ -1,6 +1,6 @@
 package dev.tidemark.index.memory;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.LongsRef;
@@ -123,7 +123,7 @@ final class TokenLog implements OccurrenceStore {
                 sorted[index] = new long[Math.min(SORTED_PAGE_LENGTH, totalCount - index * SORTED_PAGE_LENGTH)];
             }
             for (int docId = 0; docId < order.getDocCount(); docId++) {
-                CpuScheduler.yieldCpu();
+                CurrentTask.yieldCpu();
                 distributeDocument(order.getSegmentDocId(docId), docId, termEnds, sorted);
             }
             return ordinal -> readRange(sorted, termStarts[ordinal], termEnds[sortedIds[ordinal]]);
@@ -132,7 +132,7 @@ final class TokenLog implements OccurrenceStore {
         private int[] countOccurrences() {
             int[] counts = new int[terms.getTermCount()];
             for (int index = 0; index < pages.length; index++) {
-                CpuScheduler.yieldCpu();
+                CurrentTask.yieldCpu();
                 int[] entries = pages[index];
                 int entryCount = Math.min(PAGE_LENGTH, starts[endDocId] - index * PAGE_LENGTH);
                 for (int entry = 0; entry < entryCount; entry++) {

@@ -27,14 +27,10 @@ public final class AccessPathService implements AutoCloseable {
 
     private final AccessPathManager manager;
 
-    /** Starts the periodic work. {@code onFailure} receives the failures of builds. */
-    public AccessPathService(AccessPathManager.Limits limits, BiConsumer<ShardId, Throwable> onFailure) {
+    /** Loads the credits from {@code disk}, and starts the periodic work. {@code onFailure} receives the failures of builds. */
+    public AccessPathService(AccessPathManager.Limits limits, Disk disk, BiConsumer<ShardId, Throwable> onFailure) {
         manager = new AccessPathManager(limits, buildExecutor, System::nanoTime, onFailure);
         scheduleTask(AccessPathManager.MAINTENANCE_INTERVAL, manager::runMaintenance);
-    }
-
-    /** Loads the credits from {@code disk}, and saves them there periodically. */
-    public void openProfileFile(Disk disk) {
         AccessProfileFile file = new AccessProfileFile(disk, manager);
         file.loadCredits();
         scheduleTask(AccessProfileFile.SAVE_INTERVAL, file::saveCredits);

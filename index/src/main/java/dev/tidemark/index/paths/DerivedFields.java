@@ -1,8 +1,8 @@
 package dev.tidemark.index.paths;
 
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.index.rows.RowTable;
-import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.query.aggregation.CountAggregation;
 import java.io.IOException;
 import java.util.List;
@@ -144,7 +144,7 @@ public final class DerivedFields {
         TermsEnum cursor = terms.termsEnum();
         for (int i = 0; i < hashes.length; i++) {
             if (i % RowTable.BATCH_SIZE == 0) {
-                CpuScheduler.yieldCpu();
+                CurrentTask.yieldCpu();
             }
             hashes[i] = CountAggregation.hashTerm(cursor.next());
         }

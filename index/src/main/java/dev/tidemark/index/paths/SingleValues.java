@@ -1,7 +1,7 @@
 package dev.tidemark.index.paths;
 
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.rows.RowTable;
-import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.index.DocValues;
@@ -38,7 +38,7 @@ final class SingleValues {
 
     /** Reads those of the {@code count} documents from {@code start} that have a value, and returns their number. Batches are consecutive. */
     int readBatch(int start, int count) throws IOException {
-        CpuScheduler.yieldCpu();
+        CurrentTask.yieldCpu();
         if (dense && documents instanceof NumericDocValues numbers) {
             for (int i = 0; i < count; i++) {
                 docIds[i] = start + i;

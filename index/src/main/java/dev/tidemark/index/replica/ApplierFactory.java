@@ -29,7 +29,7 @@ record ApplierFactory(
         ShardLayouts layouts,
         Supplier<RegionLink.View> viewSupplier) {
     IndexExecutors getExecutors() {
-        return services.scheduler().getExecutors(shard);
+        return services.getExecutors(shard);
     }
 
     /** Returns the position at which generation 1 is empty and exact. */

@@ -1,9 +1,11 @@
 package dev.tidemark.index.replica;
 
 import dev.tidemark.channel.ChannelClient;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.resources.NodeResources;
 import dev.tidemark.index.backfill.ChunkSource;
+import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.runtime.ShardScheduler;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.transport.RoleContext;
 
@@ -13,9 +15,12 @@ import dev.tidemark.transport.RoleContext;
  * @param homeChunks reads the home store, within the budget of the region's link
  */
 public record NodeServices(
-        RoleContext context,
-        NodeStorage storage,
-        ChannelClient channel,
-        ChunkSource homeChunks,
-        ShardScheduler scheduler,
-        IndexMetrics metrics) {}
+        RoleContext context, NodeStorage storage, ChannelClient channel, ChunkSource homeChunks, IndexMetrics metrics) {
+    NodeResources getResources() {
+        return context.resources();
+    }
+
+    IndexExecutors getExecutors(ShardId shard) {
+        return IndexExecutors.createExecutors(context.resources(), shard);
+    }
+}

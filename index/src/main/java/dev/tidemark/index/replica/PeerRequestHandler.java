@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.resources.WorkClass;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.copy.CommitCopy;
@@ -81,7 +82,7 @@ final class PeerRequestHandler {
         long end = Math.min(
                 request.range().end(),
                 HashRange.ofShard(shardNumber, shardCount).end());
-        return readReplica(replica, services.scheduler().getScanExecutor(), () -> {
+        return readReplica(replica, services.getResources().getExecutor(WorkClass.REBUILD), () -> {
             try (held) {
                 Snapshot.Scan scan =
                         held.snapshot().scanRange(new HashRange(request.range().start(), end), request.maxBytes());
@@ -102,7 +103,7 @@ final class PeerRequestHandler {
         replica.getCommitManager().renewLease(peerNode, commit.id());
         return readReplica(
                 replica,
-                services.scheduler().getExecutors(shard).disk(),
+                services.getExecutors(shard).disk(),
                 () -> new CommitDescription(
                         replica.getOpeningId(), commit, replica.getStorage().listFiles(commit.id())));
     }
@@ -118,7 +119,7 @@ final class PeerRequestHandler {
         }
         return readReplica(
                 replica,
-                services.scheduler().getExecutors(request.shard()).disk(),
+                services.getExecutors(request.shard()).disk(),
                 () -> FileChunk.ofBytes(replica.getStorage()
                         .readFile(request.commitId(), request.name(), request.offset(), request.length())));
     }

@@ -81,7 +81,7 @@ final class Replica {
         openingId = services.context().random().nextLong();
         loop = services.context().loop();
         openedNanos = loop.getNanoTime();
-        IndexExecutors executors = services.scheduler().getExecutors(shard);
+        IndexExecutors executors = services.getExecutors(shard);
         diskExecutor = executors.disk();
         scope = new TaskScope(services.context().loop(), cause -> host.failReplica(this, cause));
         storage = services.storage()

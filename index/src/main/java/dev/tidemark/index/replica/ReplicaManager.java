@@ -91,7 +91,7 @@ public final class ReplicaManager {
         diskPolicy = new DiskPressurePolicy(services, this::findReplica);
         pointHistory = new PointHistory(loop);
         retainedReaders = new RetainedReaders((shard, held) ->
-                scope.releaseResource(services.scheduler().getExecutors(shard).live(), held));
+                scope.releaseResource(services.getExecutors(shard).live(), held));
         backfillWindowSize = services.context().settings().get(IndexSettings.BACKFILL_WINDOW_CHUNKS);
         storedShards.forEach(shard -> slots.put(shard, new ReplicaSlot(loop.getNanoTime())));
         new PeerRequestHandler(services, this).registerHandlers();
@@ -209,6 +209,9 @@ public final class ReplicaManager {
         boolean catalogChanged = region == null || !region.hasSameCatalogs(view);
         region = new RegionSnapshot(services.context().node(), view, region);
         if (catalogChanged) {
+            services.getResources()
+                    .getScheduler()
+                    .applySettings(view.latestCatalog().settings());
             slots.keySet()
                     .forEach(shard -> findReplica(shard)
                             .ifPresent(replica -> replica.getLayouts().observeView(view)));
@@ -230,7 +233,7 @@ public final class ReplicaManager {
         placedShards.forEach(shard -> slots.computeIfAbsent(shard, _ -> new ReplicaSlot(now)));
         Set<ShardId> backgroundShards =
                 slots.keySet().stream().filter(current::isBackground).collect(Collectors.toSet());
-        services.scheduler().setBackgroundShards(backgroundShards);
+        services.getResources().getScheduler().setBackgroundShards(backgroundShards);
         RestoreBudget budget =
                 new RestoreBudget(openReplicas.values(), backfillWindowSize, diskPolicy.measurePressure());
         diskPolicy.endEvictions(current, link::removeReplica);
@@ -398,9 +401,7 @@ public final class ReplicaManager {
             slot.markClosed();
         });
         deletionScope.submitAction(
-                services.scheduler().getExecutors(shard).disk(),
-                () -> services.storage().deleteShard(shard),
-                () -> {
+                services.getExecutors(shard).disk(), () -> services.storage().deleteShard(shard), () -> {
                     slots.remove(shard);
                     if (slot.getTarget() instanceof Discarded(CompletableFuture<Void> deleted)) {
                         deleted.complete(null);

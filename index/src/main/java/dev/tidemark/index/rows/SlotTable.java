@@ -1,6 +1,6 @@
 package dev.tidemark.index.rows;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import java.lang.foreign.SegmentAllocator;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,7 +49,7 @@ public final class SlotTable {
         int[] batch = new int[BATCH_SIZE];
         long[] words = new long[BATCH_SIZE];
         for (int offset = 0; offset < count; offset += BATCH_SIZE) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             int length = Math.min(BATCH_SIZE, count - offset);
             for (int i = 0; i < length; i++) {
                 batch[i] = SortedKeys.decodeDocId(keys.getKey(startRank + offset + i));

@@ -1,6 +1,6 @@
 package dev.tidemark.index.rows;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import java.lang.foreign.SegmentAllocator;
 
 /** The live rows of a table, sorted outside the heap by a key: their {@link RowKey} above the doc id. Immutable. */
@@ -54,7 +54,7 @@ final class SortedKeys {
         long[] words = new long[BATCH_SIZE];
         int keyCount = 0;
         for (int start = 0; start < rows.rowCount(); start += BATCH_SIZE) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             int length = Math.min(BATCH_SIZE, rows.rowCount() - start);
             rows.columns().getFirst().readRange(start, length, livenessWords);
             rows.columns().get(rowKey.field().columnIndex()).readRange(start, length, words);
@@ -72,7 +72,7 @@ final class SortedKeys {
         int digitMask = (1 << DIGIT_BITS) - 1;
         int[] starts = new int[digitMask + 2];
         for (int start = 0; start < keyCount; start += BATCH_SIZE) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             for (int i = start, end = Math.min(keyCount, start + BATCH_SIZE); i < end; i++) {
                 starts[((int) (source.getValue(i) >>> shift) & digitMask) + 1]++;
             }
@@ -81,7 +81,7 @@ final class SortedKeys {
             starts[digit] += starts[digit - 1];
         }
         for (int start = 0; start < keyCount; start += BATCH_SIZE) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             for (int i = start, end = Math.min(keyCount, start + BATCH_SIZE); i < end; i++) {
                 long key = source.getValue(i);
                 target.setValue(starts[(int) (key >>> shift) & digitMask]++, key);

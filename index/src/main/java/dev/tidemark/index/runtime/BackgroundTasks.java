@@ -4,29 +4,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicReference;
-import org.apache.lucene.util.IOConsumer;
+import java.util.concurrent.Executor;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 
-/** Blocking tasks of a shard's writer, each of which has a thread of its own. */
+/** Tasks of a shard's writer that throw {@link IOException}. */
 public final class BackgroundTasks {
     private BackgroundTasks() {}
 
-    /** Calls {@code task} on a new thread, within the action that it passes to {@code runner}. */
-    public static <T> CompletableFuture<T> startTask(
-            String threadName, IOConsumer<TaskScope.Action> runner, IOSupplier<T> task) {
+    public static <T> CompletableFuture<T> startTask(Executor executor, IOSupplier<T> task) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        AtomicReference<T> result = new AtomicReference<>();
-                        runner.accept(() -> result.set(task.get()));
-                        return result.get();
+                        return task.get();
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
                 },
-                Thread.ofPlatform().name(threadName).daemon()::start);
+                executor);
     }
 
     /** Waits uninterruptibly, and throws the task's {@link IOException} unwrapped. */

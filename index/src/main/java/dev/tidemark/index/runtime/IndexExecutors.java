@@ -1,27 +1,22 @@
 package dev.tidemark.index.runtime;
 
 import dev.tidemark.core.catalog.ShardId;
-import java.util.Set;
+import dev.tidemark.core.resources.NodeResources;
+import dev.tidemark.core.resources.WorkClass;
 import java.util.concurrent.Executor;
 
 /**
- * The executors for the blocking work of a shard. As a scheduler, it uses them for every shard, without priorities.
+ * The executors for the blocking work of a shard.
  *
  * @param live applies the live stream and opens readers; at most one task per subscription
  * @param bulk indexes backfill chunks
  * @param disk opens, commits, verifies, copies and deletes files
  */
-public record IndexExecutors(Executor live, Executor bulk, Executor disk) implements ShardScheduler {
-    @Override
-    public IndexExecutors getExecutors(ShardId shard) {
-        return this;
+public record IndexExecutors(Executor live, Executor bulk, Executor disk) {
+    public static IndexExecutors createExecutors(NodeResources resources, ShardId shard) {
+        return new IndexExecutors(
+                resources.getExecutor(WorkClass.APPLY, shard),
+                resources.getExecutor(WorkClass.BACKFILL, shard),
+                resources.getExecutor(WorkClass.STORAGE, shard));
     }
-
-    @Override
-    public Executor getScanExecutor() {
-        return bulk;
-    }
-
-    @Override
-    public void setBackgroundShards(Set<ShardId> shards) {}
 }

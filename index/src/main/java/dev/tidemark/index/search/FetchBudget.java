@@ -1,7 +1,7 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.runtime.HeapPressure;
+import dev.tidemark.core.resources.HeapPressure;
 import dev.tidemark.query.SearchLimits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

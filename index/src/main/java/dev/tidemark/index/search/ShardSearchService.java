@@ -1,21 +1,22 @@
 package dev.tidemark.index.search;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.resources.MemoryPool;
+import dev.tidemark.core.resources.NodeResources;
+import dev.tidemark.core.resources.ReadQueue;
+import dev.tidemark.core.resources.WorkClass;
+import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.core.settings.SearchSettings;
 import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.paths.AccessPathService;
 import dev.tidemark.index.paths.CopyLeases;
-import dev.tidemark.index.runtime.CpuScheduler;
-import dev.tidemark.index.runtime.ReadQueue;
-import dev.tidemark.index.runtime.WorkClass;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.SegmentCache;
@@ -39,7 +40,6 @@ import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,8 +62,6 @@ import org.slf4j.LoggerFactory;
 /** Answers gateways' searches and document lookups on a bounded thread pool. Thread-safe. */
 public final class ShardSearchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardSearchService.class);
-    private static final Executor SCHEMA_COMPILER =
-            task -> Thread.ofPlatform().name("schema-compiler").daemon().start(task);
     private static final int CLOSE_TIMEOUT_SECONDS = 10;
     private static final int SEARCHES_PER_DISTANCE_SAMPLE = 16;
 
@@ -80,6 +78,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final SearchLimits limits;
     private final LargeReadPermits largeFetchPermits;
     private final ReadQueue readQueue;
+    private final Executor blockingExecutor;
 
     private final AccessPathService pathService;
     private final VectorIndexes vectorIndexes;
@@ -94,9 +93,11 @@ public final class ShardSearchService implements AutoCloseable {
 
     private record ActiveSearch(String gatewayNode, long searchId, SearchDeadline deadline) {}
 
-    private ShardSearchService(RoleContext context, ShardViews shardViews, CpuScheduler scheduler) {
+    /** It receives no request before {@link #registerHandlers}. {@code profileDisk} keeps the statistics of the access paths. */
+    public ShardSearchService(RoleContext context, ShardViews shardViews, Disk profileDisk) {
         this.context = context;
-
+        NodeResources resources = context.resources();
+        blockingExecutor = resources.getExecutor(WorkClass.BLOCKING);
         limits = SearchLimits.readLimits(context.settings());
         HeapBudget heap = context.getHeapBudget();
         long pinnedBytes = HeapBudget.FixedPool.POINTS_IN_TIME.getBytes();
@@ -104,22 +105,26 @@ public final class ShardSearchService implements AutoCloseable {
                 shardViews,
                 context.loop()::getNanoTime,
                 new PinnedViews.HeapLimits(pinnedBytes, pinnedBytes + heap.getBytes(Pool.LIVE_BUFFERS)),
-                task -> Thread.ofPlatform().name("point-in-time-copy").daemon().start(task));
+                blockingExecutor);
         largeFetchPermits = FetchBudget.createPermits(limits, heap.getBytes(Pool.LARGE_READS));
-        readQueue = scheduler.getReadQueue();
+        readQueue = resources.getScheduler().getReadQueue();
         long cacheBytes = heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO);
         long aggregationCacheBytes = cacheBytes / 8;
         long responseCacheBytes = cacheBytes / 32;
         long pathBytes =
-                (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.POSTINGS_CACHE_RATIO));
+                resources.getMemory().getAccount(MemoryPool.ACCESS_PATHS).getLimitBytes();
         pathService = new AccessPathService(
                 new AccessPathManager.Limits(pathBytes, Math.max(MIN_UNDO_BYTES, cacheBytes / 2)),
+                profileDisk,
                 this::handleBuildFailure);
         vectorIndexes = new VectorIndexes(
                 new VectorIndexes.Limits(
-                        (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.VECTOR_CACHE_RATIO)),
+                        resources
+                                .getMemory()
+                                .getAccount(MemoryPool.VECTOR_INDEXES)
+                                .getLimitBytes(),
                         Math.max(MIN_VECTOR_BUILD_BYTES, cacheBytes / 4)),
-                (shard, build) -> scheduler.runTask(shard, WorkClass.MAINTENANCE, build),
+                (shard, build) -> resources.runTask(WorkClass.MAINTENANCE, shard, build::run),
                 this::handleBuildFailure);
         vectorIndexes.registerMeters(context.metrics());
         cache = new SegmentCache(pathService.getManager(), vectorIndexes);
@@ -136,27 +141,18 @@ public final class ShardSearchService implements AutoCloseable {
         rejectionCounter = context.metrics().counter("tidemark.search.rejected");
     }
 
-    /** Returns the memory of the machine, or of the container, less the heap. */
-    private static long computeNativeMemoryBytes() {
-        long totalBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.max(0, totalBytes - Runtime.getRuntime().maxMemory());
-    }
-
-    public static ShardSearchService start(RoleContext context, ShardViews shardViews, CpuScheduler scheduler) {
-        ShardSearchService service = new ShardSearchService(context, shardViews, scheduler);
-        IndexSearcher.setMaxClauseCount(service.limits.maxClauseCount());
-        context.endpoint().onRequest(ShardSearchRequest.class, Runnable::run, service::handleSearch);
-        context.endpoint().onRequest(ShardInspectRequest.class, Runnable::run, service::handleInspection);
-        context.endpoint().onRequest(ShardGetRequest.class, Runnable::run, (_, request) -> service.handleGet(request));
-        context.endpoint().onMessage(SearchCancellation.class, Runnable::run, service::handleCancellation);
+    public void registerHandlers() {
+        IndexSearcher.setMaxClauseCount(limits.maxClauseCount());
+        context.endpoint().onRequest(ShardSearchRequest.class, Runnable::run, this::handleSearch);
+        context.endpoint().onRequest(ShardInspectRequest.class, Runnable::run, this::handleInspection);
+        context.endpoint().onRequest(ShardGetRequest.class, Runnable::run, (_, request) -> handleGet(request));
+        context.endpoint().onMessage(SearchCancellation.class, Runnable::run, this::handleCancellation);
         context.endpoint()
                 .onRequest(
                         PointInTimeRequest.class,
                         context.loop(),
-                        (_, request) -> CompletableFuture.completedFuture(service.shardViews.updatePoint(request)));
-        context.loop().schedulePeriodically(PinnedViews.EXPIRY_INTERVAL, service.shardViews::closeExpiredPoints);
-        return service;
+                        (_, request) -> CompletableFuture.completedFuture(shardViews.updatePoint(request)));
+        context.loop().schedulePeriodically(PinnedViews.EXPIRY_INTERVAL, shardViews::closeExpiredPoints);
     }
 
     /** Executes {@code request} on the calling thread, serializes the response, and discards it. */
@@ -200,8 +196,8 @@ public final class ShardSearchService implements AutoCloseable {
     }
 
     /** Keeps the search threads free during a compilation. It never fails, because only a submitted read releases {@code views}. */
-    private static CompletableFuture<?> awaitSchema(List<ShardView> views) {
-        return Schema.loadSchema(views.getFirst().getLayout(), SCHEMA_COMPILER).handle((_, _) -> null);
+    private CompletableFuture<?> awaitSchema(List<ShardView> views) {
+        return Schema.loadSchema(views.getFirst().getLayout(), blockingExecutor).handle((_, _) -> null);
     }
 
     private CompletableFuture<ShardSearchResponse> submitSearch(

@@ -3,7 +3,7 @@ package dev.tidemark.index.source;
 import static dev.tidemark.index.source.TokenTable.MAX_TOKEN_BYTES;
 import static dev.tidemark.index.source.TokenTable.SLOT_BYTES;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
@@ -101,7 +101,7 @@ final class TokenEncoder {
 
     /** Copies {@code value}, because a lookup reads beyond its end. */
     void setInput(BytesRef value) {
-        CpuScheduler.yieldCpu();
+        CurrentTask.yieldCpu();
         input = ArrayUtil.growNoCopy(input, value.length + SLOT_BYTES);
         System.arraycopy(value.bytes, value.offset, input, 0, value.length);
         inputLength = value.length;

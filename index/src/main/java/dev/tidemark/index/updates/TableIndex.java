@@ -1,6 +1,6 @@
 package dev.tidemark.index.updates;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import java.util.List;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.LongArrayList;
@@ -21,7 +21,7 @@ record TableIndex(List<String> fieldNames, int entryCount, DocIdIndex docIds, lo
         void addEntry(int docId, long offset) {
             if (docIds.size() % BLOCK_SIZE == 0) {
                 blockOffsets.add(offset);
-                CpuScheduler.yieldCpu();
+                CurrentTask.yieldCpu();
             }
             docIds.add(docId);
         }

@@ -1,6 +1,6 @@
 package dev.tidemark.index.updates;
 
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -99,7 +99,7 @@ public final class UpdateTable {
     public void visitUpdates(Visitor visitor) throws IOException {
         TableCursor cursor = openCursor();
         while (cursor.advanceEntry()) {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             visitor.visitUpdate(cursor.getDocId(), cursor.readUpdate());
         }
     }

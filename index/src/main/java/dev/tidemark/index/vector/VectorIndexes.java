@@ -1,7 +1,7 @@
 package dev.tidemark.index.vector;
 
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.mapping.VectorMapping;
@@ -200,7 +200,7 @@ public final class VectorIndexes implements AutoCloseable {
         }
 
         private void yieldOrCancel() {
-            CpuScheduler.yieldCpu();
+            CurrentTask.yieldCpu();
             if (!arena.scope().isAlive()) {
                 throw new CancellationException("the vector cache of " + shard + " is closed");
             }

@@ -3,15 +3,11 @@ package dev.tidemark.index.lucene;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.runtime.ThreadEventLoop;
-import dev.tidemark.index.runtime.CpuScheduler;
-import dev.tidemark.index.runtime.ReadQueue;
-import dev.tidemark.index.runtime.WorkClass;
+import dev.tidemark.core.resources.WorkClass;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.ShardWriter.Mode;
 import dev.tidemark.index.store.Snapshot;
 import dev.tidemark.mapping.StoredDocuments;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -57,16 +53,12 @@ class CorruptReadTest extends UpdatedShardFixture {
         }
         node.setVerificationInterval(Duration.ZERO);
 
-        try (ThreadEventLoop loop = new ThreadEventLoop("loop");
-                CpuScheduler scheduler =
-                        new CpuScheduler(loop, 1, new ReadQueue.Limits(1, 1), new SimpleMeterRegistry())) {
-            scheduler.setQuantumListener(node::expireOldVerifications);
-            assertThatThrownBy(() -> scheduler.runTask(
-                            DocumentModel.SHARD,
-                            WorkClass.APPLY,
-                            () -> writer.applyRecord(model.createDelete("a"), Mode.LIVE)))
-                    .hasStackTraceContaining("checksum mismatch in the block");
-        }
+        assertThatThrownBy(() -> node.getResources()
+                        .runTask(
+                                WorkClass.APPLY,
+                                DocumentModel.SHARD,
+                                () -> writer.applyRecord(model.createDelete("a"), Mode.LIVE)))
+                .hasStackTraceContaining("checksum mismatch in the block");
     }
 
     @Test

@@ -11,11 +11,10 @@ import dev.tidemark.core.record.DocumentRecord.Delete;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.resources.CpuScheduler;
 import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.runtime.TaskRunner;
 import dev.tidemark.index.runtime.TaskScope;
-import dev.tidemark.index.runtime.WorkClass;
 import dev.tidemark.index.store.BackfillProgress;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A backfill has written six segments of 1 MB, and lacks only one empty chunk. */
-class FinalMergeTest implements TaskRunner {
+class FinalMergeTest {
     private static final ShardId SHARD = new ShardId(1, 2, 0);
     private static final Layout LAYOUT = new Layout(1, 0, false, "{}", "{\"dynamic\": false}");
     private static final int SEGMENT_COUNT = 6;
@@ -44,7 +44,7 @@ class FinalMergeTest implements TaskRunner {
     private final Simulation simulation = new Simulation(1);
     private final IndexMetrics metrics = IndexMetrics.registerMeters(new SimpleMeterRegistry());
     private final CompletableFuture<Void> mergesAllowed = new CompletableFuture<>();
-    private volatile boolean serving;
+    private CpuScheduler scheduler;
     private ShardStorage storage;
     private ShardWriter writer;
     private Backfill backfill;
@@ -52,7 +52,9 @@ class FinalMergeTest implements TaskRunner {
     @BeforeEach
     void startBackfill(@TempDir Path path) throws IOException {
         LuceneNodeStorage node = new LuceneNodeStorage(path, metrics);
-        node.setTaskRunner(this);
+        scheduler = node.getResources().getScheduler();
+        scheduler.setBackgroundShards(Set.of(SHARD));
+        scheduler.addQuantumListener(this::blockMergeThread);
         storage = node.openShard(SHARD, LAYOUT, _ -> {});
         storage.loadCommits();
         writer = storage.openWriter(null);
@@ -103,7 +105,7 @@ class FinalMergeTest implements TaskRunner {
 
     @Test
     void servingGenerationDoesNotWaitForMerges() {
-        serving = true;
+        scheduler.setBackgroundShards(Set.of());
 
         assertThat(advanceBackfill()).isTrue();
     }
@@ -112,7 +114,7 @@ class FinalMergeTest implements TaskRunner {
     void waitEndsWhenTheGenerationStartsToServe() {
         assertThat(advanceBackfill()).isFalse();
 
-        serving = true;
+        scheduler.setBackgroundShards(Set.of());
 
         assertThat(advanceBackfill()).isTrue();
     }
@@ -124,16 +126,9 @@ class FinalMergeTest implements TaskRunner {
         return backfill.getProgress().isComplete();
     }
 
-    @Override
-    public void runTask(ShardId shard, WorkClass servingClass, TaskScope.Action action) throws IOException {
+    private void blockMergeThread() {
         if (Thread.currentThread().getName().startsWith("Lucene Merge Thread")) {
             mergesAllowed.join();
         }
-        action.run();
-    }
-
-    @Override
-    public boolean isBackground(ShardId shard) {
-        return !serving;
     }
 }

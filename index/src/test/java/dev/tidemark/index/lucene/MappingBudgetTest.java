@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.index.memory.RandomDocuments;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.store.ShardStorage;
@@ -68,7 +67,12 @@ class MappingBudgetTest {
     private LuceneNodeStorage createNode(long processLimit) {
         IndexMetrics metrics = IndexMetrics.registerMeters(new SimpleMeterRegistry());
         return new LuceneNodeStorage(
-                path, metrics, new HeapBudget(1L << 30, 1), FileNamingDirectory::new, processLimit);
+                path,
+                metrics,
+                TestResources.createResources(1L << 30),
+                LuceneNodeStorage.ReadOptions.NONE,
+                FileNamingDirectory::new,
+                processLimit);
     }
 
     /** Each snapshot of a backfill flushes one segment. */

@@ -10,14 +10,10 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.Tick;
-import dev.tidemark.core.runtime.HeapBudget;
-import dev.tidemark.core.runtime.HeapPressure;
+import dev.tidemark.core.resources.HeapPressure;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.runtime.TaskRunner;
-import dev.tidemark.index.runtime.TaskScope;
-import dev.tidemark.index.runtime.WorkClass;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
@@ -38,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.Term;
 import org.junit.jupiter.api.AfterEach;
@@ -121,8 +118,6 @@ class OversizedBuffersTest {
         ShardWriter firstWriter = openStorage(node, 0).openWriter(null);
         ShardWriter secondWriter = openStorage(node, 1).openWriter(null);
         OversizedBuffers buffers = node.getOversizedBuffers();
-        RecordingRunner runner = new RecordingRunner();
-        node.setTaskRunner(runner);
         CompletableFuture<Void> flushStarted = new CompletableFuture<>();
         CompletableFuture<Void> flushAllowed = new CompletableFuture<>();
         node.setSegmentWarmer((shard, _) -> {
@@ -140,7 +135,7 @@ class OversizedBuffersTest {
                 secondCount = executor.submit(() -> indexDocument(secondWriter, source, secondMode));
                 UpdatedShardFixture.waitUntil(() -> secondCount.isDone() || buffers.getWaitingThreadCount() > 0);
                 assertThat(secondCount).isNotDone();
-                assertThat(runner.blockingShards)
+                assertThat(listBlockingShards(node))
                         .isEqualTo(
                                 firstMode != Mode.LIVE && secondMode == Mode.LIVE
                                         ? Set.of(new ShardId(1, 1, 0))
@@ -149,7 +144,7 @@ class OversizedBuffersTest {
                 flushAllowed.complete(null);
             }
             assertThat(List.of(firstCount.get(), secondCount.get())).containsOnly(1);
-            assertThat(runner.blockingShards).isEmpty();
+            assertThat(listBlockingShards(node)).isEmpty();
         }
     }
 
@@ -194,18 +189,10 @@ class OversizedBuffersTest {
         assertThatCode(pressure::checkFreeHeap).doesNotThrowAnyException();
     }
 
-    private static final class RecordingRunner implements TaskRunner {
-        volatile Set<ShardId> blockingShards = Set.of();
-
-        @Override
-        public void runTask(ShardId shard, WorkClass servingClass, TaskScope.Action action) throws IOException {
-            action.run();
-        }
-
-        @Override
-        public void setBlockingShards(Set<ShardId> shards) {
-            blockingShards = shards;
-        }
+    private static Set<ShardId> listBlockingShards(LuceneNodeStorage node) {
+        return Stream.of(new ShardId(1, 1, 0), new ShardId(1, 1, 1))
+                .filter(node.getResources().getScheduler()::isBlocking)
+                .collect(Collectors.toSet());
     }
 
     private static int indexDocument(ShardWriter writer, String source, Mode mode) throws IOException {
@@ -229,7 +216,10 @@ class OversizedBuffersTest {
 
     private LuceneNodeStorage createNode(long heapBytes) {
         return new LuceneNodeStorage(
-                path, IndexMetrics.registerMeters(new SimpleMeterRegistry()), new HeapBudget(heapBytes, 1));
+                path,
+                IndexMetrics.registerMeters(new SimpleMeterRegistry()),
+                TestResources.createResources(heapBytes),
+                LuceneNodeStorage.ReadOptions.NONE);
     }
 
     private ShardStorage openStorage(LuceneNodeStorage node, int shardNumber) throws IOException {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.runtime.HeapPressure;
+import dev.tidemark.core.resources.HeapPressure;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.search.FetchBudget.PermitPendingException;
 import dev.tidemark.query.SearchLimits;

@@ -16,13 +16,14 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.resources.WorkClass;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
-import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.simulator.SimulatedNetwork;
+import dev.tidemark.simulator.SimulatedResources;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
@@ -130,13 +131,13 @@ final class SimulatedRegion implements AutoCloseable {
             liveTaskCount++;
             createExecutor(loop, 20).execute(task);
         };
+        SimulatedResources resources = network.getResources(node);
+        resources.setDispatcher(WorkClass.APPLY, liveExecutor);
+        resources.setDispatcher(WorkClass.BACKFILL, createExecutor(loop, 300));
+        resources.setDispatcher(WorkClass.REBUILD, createExecutor(loop, 300));
+        resources.setDispatcher(WorkClass.STORAGE, createExecutor(loop, 60));
         NodeServices services = new NodeServices(
-                context,
-                storage,
-                relay.createClient(node, loop),
-                request -> fetchFromHome(loop, request),
-                new IndexExecutors(liveExecutor, createExecutor(loop, 300), createExecutor(loop, 60)),
-                metrics);
+                context, storage, relay.createClient(node, loop), request -> fetchFromHome(loop, request), metrics);
         relay.statusesByNode.put(node, new LinkedHashMap<>());
         relay.liveNodes.add(node);
         ReplicaManager manager =

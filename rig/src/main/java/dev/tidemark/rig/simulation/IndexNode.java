@@ -10,10 +10,10 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.resources.WorkClass;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
-import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.simulator.SimulatedDisk;
@@ -49,12 +49,7 @@ final class IndexNode {
     private final Map<ShardId, ReplicaStatus> statuses = new LinkedHashMap<>();
     private int failureCount;
 
-    IndexNode(
-            RoleContext context,
-            MemoryNodeStorage storage,
-            IndexExecutors executors,
-            Executor positionExecutor,
-            Checkers checkers) {
+    IndexNode(RoleContext context, MemoryNodeStorage storage, Executor positionExecutor, Checkers checkers) {
         this.spec = context.node();
         this.storage = storage;
         this.checkers = checkers;
@@ -68,7 +63,6 @@ final class IndexNode {
                         filter,
                         checkers.order().checkStream(spec.name(), afterSeqNo, filter, listener)),
                 new BackfillClient(context)::fetchFromHome,
-                executors,
                 IndexMetrics.registerMeters(context.metrics()));
         manager = new ReplicaManager(
                 services,
@@ -77,7 +71,7 @@ final class IndexNode {
         context.endpoint()
                 .onRequest(
                         ScanRequest.class,
-                        executors.live(),
+                        context.resources().getExecutor(WorkClass.APPLY),
                         (_, request) -> CompletableFuture.completedFuture(scanShards(request)));
     }
 
@@ -123,7 +117,7 @@ final class IndexNode {
         CheckedLink(
                 RoleContext context, RelayChannelClient channel, Executor positionExecutor, Consumer<View> listener) {
             delegate = RelayRegionLink.start(
-                    context, new SimulatedDisk(), positionExecutor, channel::isReceiving, view -> {
+                    context, new SimulatedDisk(), positionExecutor, channel::isReceiving, () -> null, view -> {
                         channel.observeView(view);
                         checkers.observePoint(spec.region(), view.point());
                         pointSeqNo = view.point().seqNo();

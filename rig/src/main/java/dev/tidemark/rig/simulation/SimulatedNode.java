@@ -11,8 +11,9 @@ import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Tick;
-import dev.tidemark.index.runtime.IndexExecutors;
+import dev.tidemark.core.resources.WorkClass;
 import dev.tidemark.simulator.SimulatedDisk;
+import dev.tidemark.simulator.SimulatedResources;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.TopologyGossip;
@@ -142,16 +143,19 @@ final class SimulatedNode {
                 case LOG -> cluster.getLogGroup().addMember(new LogNode(context, cluster, disks, diskExecutor));
                 case RELAY -> relay = startRelay(context, diskExecutor);
                 case INDEX -> {
-                    IndexExecutors executors = new IndexExecutors(
-                            loop.createExecutor(15, cpu),
-                            loop.createExecutor(100, cpu),
-                            wrapIndexDisk(loop.createExecutor(20, cpu)));
-                    index = new IndexNode(
-                            context, disks.replicas, executors, wrapIndexDisk(Runnable::run), cluster.getCheckers());
+                    setIndexDispatchers(cluster.getNetwork().getResources(spec.name()), loop);
+                    index = new IndexNode(context, disks.replicas, wrapIndexDisk(Runnable::run), cluster.getCheckers());
                 }
                 case GATEWAY -> gateway = new GatewayNode(context, cluster.getCheckers());
             }
         }
+    }
+
+    private void setIndexDispatchers(SimulatedResources resources, RoleLoop loop) {
+        resources.setDispatcher(WorkClass.APPLY, loop.createExecutor(15, cpu));
+        resources.setDispatcher(WorkClass.BACKFILL, loop.createExecutor(100, cpu));
+        resources.setDispatcher(WorkClass.REBUILD, loop.createExecutor(100, cpu));
+        resources.setDispatcher(WorkClass.STORAGE, wrapIndexDisk(loop.createExecutor(20, cpu)));
     }
 
     private RelayRole startRelay(RoleContext context, Executor diskExecutor) {
@@ -182,7 +186,8 @@ final class SimulatedNode {
                 new ObservedEndpoint(context.endpoint(), cluster),
                 loop,
                 context.random(),
-                context.metrics());
+                context.metrics(),
+                context.resources());
     }
 
     private record CheckedObserver(NodeSpec relay, RelayObserver delegate, Checkers checkers) implements RelayObserver {

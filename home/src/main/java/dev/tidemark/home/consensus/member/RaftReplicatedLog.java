@@ -88,7 +88,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 supervisorLoop,
                 // Member ids must never repeat, even if the role's generator is seeded.
                 new SplittableRandom(UUID.randomUUID().getLeastSignificantBits()),
-                context.metrics());
+                context.metrics(),
+                context.resources());
         incarnations = storage.openIncarnations();
         RaftTimeouts timeouts = new RaftTimeouts(context.settings());
         supervisor = new MemberSupervisor(supervisorContext, storage, incarnations, driver, downloadLoop, timeouts);

@@ -9,6 +9,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.resources.ThreadResources;
 import dev.tidemark.core.runtime.AckMarkerDirectory;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.ThreadEventLoop;
@@ -135,7 +136,8 @@ public final class LogCluster implements AutoCloseable {
                 endpoint,
                 roleLoop,
                 new SplittableRandom(1),
-                new SimpleMeterRegistry());
+                new SimpleMeterRegistry(),
+                ThreadResources.createStandalone());
     }
 
     /** Starts every node that is down, bootstraps them if none has ever run, and waits until all have recovered. */

@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.paths.CopyLeases;
-import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.index.vector.VectorIndexes;
 import java.io.IOException;
@@ -89,7 +89,7 @@ public final class SegmentCache {
                 // Any field loads the file, which a commit's reader can do only now.
                 FieldLengths lengths = getField(content, field.name);
                 if (field.hasNorms() && Terms.getTerms(reader, field.name).getSumDocFreq() > reader.maxDoc()) {
-                    lengths.getLengths(reader, CpuScheduler::yieldCpu);
+                    lengths.getLengths(reader, CurrentTask::yieldCpu);
                 }
             }
         }

@@ -1,7 +1,9 @@
-package dev.tidemark.index.runtime;
+package dev.tidemark.core.resources;
 
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.transport.SendBatch;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,7 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +41,6 @@ public final class ReadQueue {
     /** The queueing delay from which background work gets only its minimum share. */
     private static final long SUSPENSION_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
-    /** A backlog with this queueing delay begins a congestion, which a shorter delay ends. */
-    private static final long CONGESTION_DELAY_NANOS = Duration.ofMillis(50).toNanos();
-
     /** The queueing delay at which a read is shed, once half of it has lasted for {@link #OVERLOAD_NANOS}. */
     private static final long SHEDDING_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -53,14 +52,23 @@ public final class ReadQueue {
     /** The most threads, and the most reads that wait for them. */
     public record Limits(int workerCount, int queueSize) {}
 
+    /** The threads of a queue. Its {@code execute} completes reads that no worker is free to complete. */
+    public interface Threads extends Executor {
+        void startWorker(Worker worker);
+
+        /** Runs {@code completions}, which send the responses of several reads, on the calling thread. */
+        default void runCompletions(Runnable completions) {
+            completions.run();
+        }
+    }
+
     private final EventLoop loop;
     private final Limits limits;
-    private final Executor pool;
-    private final IntSupplier applyTaskCount;
+    private final Threads threads;
+    private final IntUnaryOperator reservedCores;
     private final Timer delayTimer;
     private final CountDownLatch drained = new CountDownLatch(1);
     private volatile boolean delayed;
-    private volatile long congestionNanos;
 
     // All guarded by this.
     private final Queue<Task<?>> firstRounds = new ArrayDeque<>();
@@ -106,14 +114,19 @@ public final class ReadQueue {
         }
     }
 
-    /** {@code applyTaskCount} returns the cores that the live stream needs at this moment. */
-    ReadQueue(EventLoop loop, Limits limits, Executor pool, IntSupplier applyTaskCount, Timer delayTimer) {
-        this.delayTimer = delayTimer;
+    /** {@code reservedCores} returns how many of the given workers' cores other work needs at this moment. */
+    ReadQueue(EventLoop loop, Limits limits, Threads threads, IntUnaryOperator reservedCores, MeterRegistry metrics) {
         this.loop = loop;
-        lastAveragingNanos = loop.getNanoTime();
         this.limits = limits;
-        this.pool = pool;
-        this.applyTaskCount = applyTaskCount;
+        this.threads = threads;
+        this.reservedCores = reservedCores;
+        lastAveragingNanos = loop.getNanoTime();
+        delayTimer = metrics.timer("tidemark.search.queue.delay");
+        Gauge.builder("tidemark.search.queue.size", this, ReadQueue::getQueueSize)
+                .register(metrics);
+        FunctionCounter.builder("tidemark.index.background.suspended", this, ReadQueue::getDelayedSeconds)
+                .baseUnit("seconds")
+                .register(metrics);
     }
 
     /**
@@ -156,7 +169,6 @@ public final class ReadQueue {
             startWorkers(getQueueSize() + 1);
         }
         delayed = false;
-        congestionNanos = 0;
         return drained.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
@@ -169,9 +181,9 @@ public final class ReadQueue {
         return delayed;
     }
 
-    /** Returns for how long the queue has been close to shedding reads, or 0 if it is not. */
-    long getCongestionNanos() {
-        return congestionNanos;
+    synchronized LoadState getLoadState() {
+        boolean overloaded = hasBacklog() && isOverloaded(loop.getNanoTime());
+        return new LoadState(getRecentDelayMicros(), getQueueSize(), delayed, overloaded);
     }
 
     /** Returns the total time for which {@link #isDelayed} has been true. */
@@ -180,7 +192,7 @@ public final class ReadQueue {
     }
 
     /** Returns the mean queueing delay of the recent reads and of the next one, by which home throttles low-priority writes. */
-    public synchronized long getRecentDelayMicros() {
+    synchronized long getRecentDelayMicros() {
         long nowNanos = loop.getNanoTime();
         double retainedRatio = Math.exp((lastAveragingNanos - nowNanos) / DELAY_AVERAGING_NANOS);
         lastAveragingNanos = nowNanos;
@@ -193,16 +205,20 @@ public final class ReadQueue {
         return getQueueSize() > limits.workerCount() * QUEUED_TASKS_PER_WORKER;
     }
 
-    /** A backlog would occupy every core, so it leaves the live stream the cores that it needs, up to half. */
+    private boolean isOverloaded(long nowNanos) {
+        return nowNanos - lastShortDelayNanos >= loop.scaleTimeout(OVERLOAD_NANOS);
+    }
+
+    /** A backlog would occupy every core, so it leaves those that other work is entitled to. */
     private int computeWorkerLimit() {
-        return limits.workerCount()
-                - (hasBacklog() ? Math.min(applyTaskCount.getAsInt(), limits.workerCount() / 2) : 0);
+        int reservedCount = hasBacklog() ? reservedCores.applyAsInt(limits.workerCount()) : 0;
+        return Math.max(1, limits.workerCount() - reservedCount);
     }
 
     private void startWorkers(int count) {
         for (int i = Math.min(count, computeWorkerLimit() - workerCount); i > 0; i--) {
             workerCount++;
-            pool.execute(this::runWorker);
+            threads.startWorker(new Worker());
         }
     }
 
@@ -223,13 +239,6 @@ public final class ReadQueue {
         shedReads(nowNanos);
         long waitNanos = Math.max(getWaitNanos(firstRounds, nowNanos), getWaitNanos(laterRounds, nowNanos));
         delayedNanos += delayed ? nowNanos - lastCheckNanos : 0;
-        if (waitNanos < loop.scaleTimeout(CONGESTION_DELAY_NANOS)) {
-            congestionNanos = 0;
-        } else if (congestionNanos > 0) {
-            congestionNanos += nowNanos - lastCheckNanos;
-        } else if (hasBacklog()) {
-            congestionNanos = 1;
-        }
         lastCheckNanos = nowNanos;
         delayed = waitNanos >= loop.scaleTimeout(SUSPENSION_DELAY_NANOS);
         if (waitNanos >= MAX_WAIT_NANOS) {
@@ -237,7 +246,7 @@ public final class ReadQueue {
         }
         if (!finishedTasks.isEmpty() && nowNanos - firstFinishedNanos >= MAX_WAIT_NANOS) {
             List<Task<?>> due = takeFinishedTasks();
-            pool.execute(() -> completeTasks(due));
+            threads.execute(() -> completeTasks(due));
         }
         if (getQueueSize() > 0 || !finishedTasks.isEmpty()) {
             scheduleCheck();
@@ -251,9 +260,7 @@ public final class ReadQueue {
             lastShortDelayNanos = nowNanos;
         }
         RejectedExecutionException failure = null;
-        while (hasBacklog()
-                && nowNanos - lastShortDelayNanos >= loop.scaleTimeout(OVERLOAD_NANOS)
-                && getWaitNanos(firstRounds, nowNanos) >= delayNanos) {
+        while (hasBacklog() && isOverloaded(nowNanos) && getWaitNanos(firstRounds, nowNanos) >= delayNanos) {
             if (failure == null) {
                 failure = new RejectedExecutionException(
                         "is overloaded: the read waited for over " + delayNanos / 1_000_000 + " ms");
@@ -268,14 +275,26 @@ public final class ReadQueue {
         return queue.isEmpty() ? 0 : nowNanos - queue.element().submittedNanos;
     }
 
-    private void runWorker() {
-        for (Task<?> task = takeTask(); task != null; task = takeTask()) {
-            long startNanos = loop.getNanoTime();
+    /** One thread's share of the queue. It alternates between the two methods, until the first returns false. */
+    public final class Worker {
+        private @Nullable Task<?> task;
+        private long startNanos;
+
+        private Worker() {}
+
+        public boolean executeNextRead() {
+            task = takeTask();
+            if (task == null) {
+                return false;
+            }
+            startNanos = loop.getNanoTime();
             delayTimer.record(startNanos - task.submittedNanos, TimeUnit.NANOSECONDS);
             task.executeRead();
-            completeTasks(recordExecution(task, startNanos));
+            return true;
+        }
 
-            CpuScheduler.yieldCpu();
+        public void finishRead() {
+            completeTasks(recordExecution(Objects.requireNonNull(task), startNanos));
         }
     }
 
@@ -317,8 +336,8 @@ public final class ReadQueue {
         return taken;
     }
 
-    private static void completeTasks(List<Task<?>> tasks) {
-        SendBatch.runBatched(() ->
+    private void completeTasks(List<Task<?>> tasks) {
+        threads.runCompletions(() ->
                 tasks.forEach(task -> Objects.requireNonNull(task.completion).run()));
     }
 }

@@ -1,4 +1,4 @@
-package dev.tidemark.index.runtime;
+package dev.tidemark.core.resources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -28,13 +29,31 @@ class ReadQueueTest {
 
     private final ThreadEventLoop loop = new ThreadEventLoop("read-queue-test");
     private final ExecutorService pool = Executors.newCachedThreadPool();
-    private final AtomicInteger applyTaskCount = new AtomicInteger();
+    private final AtomicInteger reservedCoreCount = new AtomicInteger();
     private final ReadQueue queue = new ReadQueue(
             loop,
             new ReadQueue.Limits(2, 100_000),
-            pool,
-            applyTaskCount::get,
-            new SimpleMeterRegistry().timer("delay"));
+            createThreads(pool),
+            _ -> reservedCoreCount.get(),
+            new SimpleMeterRegistry());
+
+    private static ReadQueue.Threads createThreads(Executor executor) {
+        return new ReadQueue.Threads() {
+            @Override
+            public void startWorker(ReadQueue.Worker worker) {
+                execute(() -> {
+                    while (worker.executeNextRead()) {
+                        worker.finishRead();
+                    }
+                });
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                executor.execute(task);
+            }
+        };
+    }
 
     @AfterEach
     void closeWorkers() throws InterruptedException {
@@ -90,9 +109,9 @@ class ReadQueueTest {
         ReadQueue simulated = new ReadQueue(
                 simulation.createLoop(),
                 new ReadQueue.Limits(8, 100),
-                workers::add,
-                () -> 0,
-                new SimpleMeterRegistry().timer("delay"));
+                createThreads(workers::add),
+                _ -> 0,
+                new SimpleMeterRegistry());
         Supplier<Integer> read = () -> {
             simulation.runFor(Duration.ofNanos(1_000L * readMicros));
             return 0;
@@ -109,7 +128,7 @@ class ReadQueueTest {
 
     @Test
     void aBacklogLeavesCoresToTheLiveStream() {
-        applyTaskCount.set(5);
+        reservedCoreCount.set(5);
         Semaphore first = new Semaphore(0);
         Semaphore others = new Semaphore(0);
         List<CompletableFuture<Integer>> running = List.of(submitBlockedRead(first), submitBlockedRead(first));
@@ -119,7 +138,7 @@ class ReadQueueTest {
         first.release(2);
         running.forEach(result -> assertThat(result).succeedsWithin(TIMEOUT));
         await().during(Duration.ofMillis(100)).until(() -> others.getQueueLength() == 1);
-        applyTaskCount.set(0);
+        reservedCoreCount.set(0);
         await().until(() -> others.getQueueLength() == 2);
         others.release(30);
     }

@@ -1,7 +1,8 @@
-package dev.tidemark.core.runtime;
+package dev.tidemark.core.resources;
 
 import com.sun.management.GarbageCollectionNotificationInfo;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.runtime.HeapBudget;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;

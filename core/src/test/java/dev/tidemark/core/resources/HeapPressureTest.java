@@ -1,4 +1,4 @@
-package dev.tidemark.core.runtime;
+package dev.tidemark.core.resources;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,32 +1,33 @@
-package dev.tidemark.index.runtime;
+package dev.tidemark.core.resources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.HeapBudget;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The scheduler has one core and one search thread. */
+/** The scheduler has one core and one search thread, and guarantees a rebuild 1/32 of the core. */
 class CpuSchedulerTest {
     private static final ShardId SERVING = new ShardId(1, 1, 0);
     private static final ShardId BUILDING = new ShardId(1, 2, 0);
 
-    private final ThreadEventLoop loop = new ThreadEventLoop("cpu-scheduler-test");
     private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
-    private final CpuScheduler scheduler = new CpuScheduler(loop, 1, new ReadQueue.Limits(1, 100), metrics);
+    private final ThreadResources resources = createResources(1, metrics);
+    private final CpuScheduler scheduler = resources.getScheduler();
     private final CompletableFuture<Boolean> readsReleased = new CompletableFuture<>();
     private volatile boolean stopped;
 
@@ -51,13 +52,12 @@ class CpuSchedulerTest {
         stopped = true;
         readsReleased.complete(true);
         assertThat(scheduler.getReadQueue().close(Duration.ofSeconds(30))).isTrue();
-        scheduler.close();
-        loop.close();
+        resources.close();
     }
 
     @Test
     void delayedSearchesThrottleOnlyAGenerationThatDoesNotServe() {
-        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+        BusyTask building = startBusyTask(resources.getExecutor(WorkClass.BACKFILL, BUILDING));
         delaySearches();
         waitUntil(building::isSleeping);
         assertThat(measureBackgroundShare()).isLessThan(0.0625);
@@ -68,7 +68,7 @@ class CpuSchedulerTest {
 
     @Test
     void delayedSearchesThrottleTheLiveStreamOfARebuildUntilItServes() {
-        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).live());
+        BusyTask building = startBusyTask(resources.getExecutor(WorkClass.APPLY, BUILDING));
         delaySearches();
         waitUntil(building::isSleeping);
 
@@ -78,7 +78,7 @@ class CpuSchedulerTest {
 
     @Test
     void rebuildDoesNotYieldWhileALiveRecordWaitsForIt() {
-        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+        BusyTask building = startBusyTask(resources.getExecutor(WorkClass.BACKFILL, BUILDING));
         delaySearches();
         waitUntil(building::isSleeping);
 
@@ -91,7 +91,7 @@ class CpuSchedulerTest {
 
     @Test
     void delayedSearchesThrottleTheScanOfARebuild() {
-        BusyTask scan = startBusyTask(scheduler.getScanExecutor());
+        BusyTask scan = startBusyTask(resources.getExecutor(WorkClass.REBUILD));
         delaySearches();
         waitUntil(scan::isSleeping);
         assertThat(measureBackgroundShare()).isLessThan(0.0625);
@@ -103,11 +103,11 @@ class CpuSchedulerTest {
 
     @Test
     void backgroundWorkSleepsOnlyWhileTheLiveStreamNeedsTheCoreAndKeepsAShare() {
-        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+        BusyTask building = startBusyTask(resources.getExecutor(WorkClass.BACKFILL, BUILDING));
         while (building.iterationCount().get() < 100_000) {
             assertThat(building.isSleeping()).isFalse();
         }
-        startBusyTask(scheduler.getExecutors(SERVING).live());
+        startBusyTask(resources.getExecutor(WorkClass.APPLY, SERVING));
         waitUntil(building::isSleeping);
         double startSeconds = getCpuSeconds("background");
         long startNanos = System.nanoTime();
@@ -118,17 +118,16 @@ class CpuSchedulerTest {
 
     @Test
     void largeMergeOfARebuildUsesAnIdleCoreBesideItsLiveStream() {
-        try (CpuScheduler wideScheduler =
-                new CpuScheduler(loop, 8, new ReadQueue.Limits(1, 100), new SimpleMeterRegistry())) {
-            wideScheduler.setBackgroundShards(Set.of(BUILDING));
-            startBusyTask(wideScheduler.getExecutors(BUILDING).live());
-            assertStopsSleeping(startLargeMerge(wideScheduler, BUILDING));
+        try (ThreadResources wideResources = createResources(8, new SimpleMeterRegistry())) {
+            wideResources.getScheduler().setBackgroundShards(Set.of(BUILDING));
+            startBusyTask(wideResources.getExecutor(WorkClass.APPLY, BUILDING));
+            assertStopsSleeping(startBusyTask(wideResources.getExecutor(WorkClass.LARGE_MERGE, BUILDING)));
         }
     }
 
     @Test
     void delayedSearchesThrottleALargeMergeOfAServingGeneration() {
-        BusyTask merge = startLargeMerge(scheduler, SERVING);
+        BusyTask merge = startBusyTask(resources.getExecutor(WorkClass.LARGE_MERGE, SERVING));
         delaySearches();
         waitUntil(merge::isSleeping);
         merge.pollProgress();
@@ -139,44 +138,13 @@ class CpuSchedulerTest {
         assertStopsSleeping(merge);
     }
 
-    @Test
-    void rebuildPausesWhileSearchesAreCloseToBeingRefused() {
-        AtomicLong quantumCount = new AtomicLong();
-        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
-        scheduler.setQuantumListener(
-                () -> quantumCount.addAndGet(Thread.currentThread().equals(building.thread()) ? 1 : 0));
-        // Later rounds are never shed.
-        for (int i = 0; i < 20; i++) {
-            scheduler.getReadQueue().submitRead(true, readsReleased::join);
-        }
-        waitUntil(() -> scheduler.getReadQueue().getCongestionNanos() > 0);
-
-        long startNanos = System.nanoTime();
-        long startCount = quantumCount.get();
-        waitUntil(() -> quantumCount.get() >= startCount + 8);
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(500));
-
-        readsReleased.complete(true);
-        waitUntil(() -> !scheduler.getReadQueue().isDelayed());
-        assertStopsSleeping(building);
-    }
-
-    @Test
-    void lastingCongestionPausesARebuildForAThirdOfTheTime() {
-        assertThat(LongStream.rangeClosed(1, 3_600)
-                        .filter(seconds -> CpuScheduler.isPauseDue(
-                                Duration.ofSeconds(seconds).toNanos())))
-                .hasSize(1_200);
-    }
-
-    private BusyTask startLargeMerge(CpuScheduler runner, ShardId shard) {
-        return startBusyTask(task -> Thread.ofPlatform().daemon().start(() -> {
-            try {
-                runner.runLargeMerge(shard, task::run);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }));
+    private static ThreadResources createResources(int coreCount, SimpleMeterRegistry metrics) {
+        return new ThreadResources(
+                List.of(Role.INDEX),
+                new Settings(Map.of(CpuScheduler.REBUILD_CPU_RATIO.key(), "0.03125")),
+                metrics,
+                new ThreadResources.Machine(coreCount, new HeapBudget(1L << 30, 1)),
+                Runnable::run);
     }
 
     private void delaySearches() {
@@ -220,7 +188,7 @@ class CpuSchedulerTest {
             started.complete(new BusyTask(Thread.currentThread(), iterationCount));
             while (!stopped) {
                 iterationCount.incrementAndGet();
-                CpuScheduler.yieldCpu();
+                CurrentTask.yieldCpu();
             }
         });
         return started.join();
