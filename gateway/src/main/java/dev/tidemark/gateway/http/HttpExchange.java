@@ -178,14 +178,19 @@ final class HttpExchange {
     private void updateArrival(PauseDetector pauseDetector) {
         boolean mayHaveWaited = pauseDetector.hasBacklog();
         if (mayHaveWaited && receivedBytes > MAX_KERNEL_DATED_BYTES) {
-            socketDelayNanos = Math.max(socketDelayNanos, System.nanoTime() - pauseDetector.readEarliestArrivalNanos());
+            socketDelayNanos = Math.max(socketDelayNanos, pauseDetector.readMaxDelayNanos());
         }
         if (received) {
-            long kernelDelayNanos = mayHaveWaited || access == Access.ADMIN
-                    ? Sockets.readTimeSinceReceive(channel).toNanos()
-                    : 0;
-            arrival.setNanoTime(System.nanoTime() - Math.max(socketDelayNanos, kernelDelayNanos));
+            long lastByteDelayNanos = mayHaveWaited || access == Access.ADMIN ? readLastByteDelayNanos(pauseDetector) : 0;
+            arrival.setNanoTime(System.nanoTime() - Math.max(socketDelayNanos, lastByteDelayNanos));
         }
+    }
+
+    /** If the kernel does not date the bytes, they count as having waited for the whole of a recent pause. */
+    private long readLastByteDelayNanos(PauseDetector pauseDetector) {
+        return Sockets.readTimeSinceReceive(channel)
+                .map(Duration::toNanos)
+                .orElseGet(pauseDetector::readMaxDelayNanos);
     }
 
     /** Answers a request whose handler has not started. */

@@ -24,6 +24,12 @@ final class PauseDetector {
         return hasBacklog() ? pauseStartNanos : sampleNanos;
     }
 
+    /** Returns the longest time for which a request that is read now may have waited in its socket. */
+    long readMaxDelayNanos() {
+        long earliestArrivalNanos = readEarliestArrivalNanos();
+        return sampleNanos - earliestArrivalNanos;
+    }
+
     /** Returns whether a request that is read now may have waited for a pause. */
     boolean hasBacklog() {
         takeSample();

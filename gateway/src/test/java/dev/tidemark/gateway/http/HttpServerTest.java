@@ -37,13 +37,16 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpServerTest {
     private static final String JSON = "Content-Type: application/json";
+
+    /** The module's pom repeats these tests without Netty's native transport. */
+    private static final String BOTH_TRANSPORTS_TAG = "both-transports";
 
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private final BlockingQueue<CompletableFuture<RestResponse>> heldResponses = new LinkedBlockingQueue<>();
@@ -156,6 +159,7 @@ class HttpServerTest {
 
     @ParameterizedTest
     @CsvSource({"true", "false"})
+    @Tag(BOTH_TRANSPORTS_TAG)
     void confirmsOnlyAConnectionWithoutAnUnreadClose(boolean open) throws Exception {
         startServer(Map.of());
         connection.sendRequest("POST /_confirm", "");
@@ -169,7 +173,7 @@ class HttpServerTest {
     }
 
     @Test
-    @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
+    @Tag(BOTH_TRANSPORTS_TAG)
     void measuresTheDelayOfARequestWhileTheIoThreadIsBlocked() throws Exception {
         startServer(Map.of());
         connection.sendRequest("POST /_confirm", "");
@@ -182,7 +186,7 @@ class HttpServerTest {
 
     @ParameterizedTest
     @CsvSource({"false", "true"})
-    @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
+    @Tag(BOTH_TRANSPORTS_TAG)
     void measuresTheDelayOfAPipelinedRequestWhileTheIoThreadIsBlocked(boolean sendsLaterRequest) throws Exception {
         startServer(Map.of());
         connection.sendRequest("POST /_confirm", "");
@@ -201,7 +205,7 @@ class HttpServerTest {
     /** The socket takes only a part of the large body until the I/O thread resumes. */
     @ParameterizedTest
     @CsvSource({"10, false", "10, true", "8000000, false"})
-    @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
+    @Tag(BOTH_TRANSPORTS_TAG)
     void measuresTheDelayOfAWriteWhileTheIoThreadIsBlocked(int bodyLength, boolean sendsLaterRequest) throws Exception {
         startServer(Map.of());
         connection.sendRequest("POST /_confirm", "");

@@ -22,7 +22,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Selects Netty's epoll transport where it is available, and NIO elsewhere. */
 public final class Sockets {
@@ -39,6 +41,12 @@ public final class Sockets {
         // By default Netty records a stack trace for one buffer in 128, which takes 2% of a gateway's CPU time.
         if (System.getProperty("io.netty.leakDetection.level") == null) {
             ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        }
+        if (!Epoll.isAvailable()) {
+            LoggerFactory.getLogger(Sockets.class)
+                    .warn(
+                            "using NIO, which cannot tune TCP, because Netty's epoll transport is unavailable: {}",
+                            String.valueOf(Epoll.unavailabilityCause()));
         }
     }
 
@@ -72,10 +80,9 @@ public final class Sockets {
         return info == null ? 0 : info.rtt() / 1e6;
     }
 
-    /** Returns the time since the kernel last received data on {@code channel}, or zero if that is unknown. */
-    public static Duration readTimeSinceReceive(Channel channel) {
-        EpollTcpInfo info = readTcpInfo(channel);
-        return Duration.ofMillis(info == null ? 0 : info.lastDataRecv());
+    /** Returns the time since the kernel last received data on {@code channel}, unless the socket is closed or uses NIO. */
+    public static Optional<Duration> readTimeSinceReceive(Channel channel) {
+        return Optional.ofNullable(readTcpInfo(channel)).map(info -> Duration.ofMillis(info.lastDataRecv()));
     }
 
     /**
